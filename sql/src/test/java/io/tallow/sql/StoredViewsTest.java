@@ -127,11 +127,20 @@ class StoredViewsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the view does not say which release made it, and 0.4.0 sorts by the column",
-      withExceptions = AssertionError.class)
-  void aViewOfTheThirdReleaseStillSortsByItsOutput() {
-    assertThat(rowsOf(older("SELECT farm < 'i' AS \"Farm\" FROM fleet ORDER BY farm LIMIT 1", 1)))
-        .containsExactly("false");
+  void anOlderViewWithTwoMeaningsIsRefused() {
+    String query = "SELECT farm < 'i' AS \"Farm\" FROM fleet ORDER BY farm LIMIT 1";
+    assertThatThrownBy(() -> rowsOf(older(query, 1)))
+        .hasMessageContaining("view \"v\"")
+        .hasMessageContaining("CREATE OR REPLACE VIEW");
+    assertThat(client.run("SHOW CREATE VIEW v").getFirst()).contains(query);
+
+    client.run("CREATE OR REPLACE VIEW v AS " + query.replace("BY farm", "BY 1"));
+    assertThat(client.backend.changes.getLast()).isInstanceOf(SchemaChange.CreateView.class);
+  }
+
+  @Test
+  void anOlderViewWhoseReadingsAgreeStillRuns() {
+    assertThat(rowsOf(older("SELECT farm AS \"Farm\" FROM fleet ORDER BY farm LIMIT 1", 1)))
+        .containsExactly("homer");
   }
 }

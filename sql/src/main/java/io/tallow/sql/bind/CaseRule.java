@@ -25,11 +25,8 @@ enum CaseRule {
   /** The nearest name wins. */
   OF_0_3;
 
-  /**
-   * An older view does not say which release stored it. It takes the first of these under which it
-   * uses just the columns that it has on record.
-   */
-  static final List<CaseRule> OF_OLDER_VIEWS = List.of(OF_0_4_WITHOUT_HEADINGS, OF_0_4, OF_0_3);
+  /** {@link OlderViews#ruleOf} chooses among these, and prefers the first where they agree. */
+  static final List<CaseRule> OF_OLDER_VIEWS = List.of(OF_0_4, OF_0_4_WITHOUT_HEADINGS, OF_0_3);
 
   boolean prefersExactName() {
     return this != OF_0_3;

@@ -171,40 +171,37 @@ public abstract sealed class ViewBinder {
       throw Errors.pastLimit("views can be built on each other " + DEEPEST + " deep");
     }
     View view = viewed.view();
-    Relation rows = bindStored(scope, viewed, depth, _ -> {});
+    Relation rows = bindStored(scope, viewed, depth);
     return Relation.of(
         view.materialized() ? RollupBinder.use(scope, viewed, rows.node()) : rows.node(),
         view.outputs().stream().map(View.Output::name).toList(),
         rows.values());
   }
 
-  /** {@code onReading} gets the text of each attempt. The last one is the view's meaning. */
-  static Relation bindStored(
-      Scope scope, Tables.Viewed viewed, int depth, Consumer<ResolvedQuery> onReading) {
-    Function<CaseRule, Using> under =
-        rule -> {
-          var query = new ResolvedQuery(viewed.view().query());
-          onReading.accept(query);
-          return new Using(depth, viewed, query, rule);
-        };
+  private static Relation bindStored(Scope scope, Tables.Viewed viewed, int depth) {
+    Context context = scope.context();
     Tables tables = requireNonNull(scope.tables());
-    if (viewed.view().typesAsDeclared()) {
-      return under.apply(CaseRule.CURRENT).bind(scope.context(), tables, scope.ids());
-    }
-    for (CaseRule rule : CaseRule.OF_OLDER_VIEWS) {
-      Using reading = under.apply(rule);
-      try {
-        Relation rows = reading.bind(scope.context(), tables, scope.ids());
-        if (!reading.neededCaseRule || reading.usesRecordedColumns()) {
-          return rows;
-        }
-      } catch (TallowException failure) {
-        if (!reading.neededCaseRule) {
-          throw failure;
-        }
+    boolean isOlder = !viewed.view().typesAsDeclared();
+    Using first = stored(depth, viewed, isOlder ? CaseRule.OF_0_4 : CaseRule.CURRENT);
+    Relation rows = null;
+    try {
+      rows = first.bind(context, tables, scope.ids());
+    } catch (TallowException failure) {
+      if (!isOlder || !first.neededCaseRule) {
+        throw failure;
       }
     }
-    return under.apply(CaseRule.OF_0_4).bind(scope.context(), tables, scope.ids());
+    if (rows != null && (!isOlder || !first.neededCaseRule)) {
+      return rows;
+    }
+    CaseRule rule = new OlderViews(context.session(), tables).ruleOf(viewed, depth);
+    return rows != null && rule == CaseRule.OF_0_4
+        ? rows
+        : stored(depth, viewed, rule).bind(context, tables, scope.ids());
+  }
+
+  static Using stored(int depth, Tables.Viewed viewed, CaseRule rule) {
+    return new Using(depth, viewed, new ResolvedQuery(viewed.view().query()), rule);
   }
 
   final Relation bind(Context context, Tables tables, ColumnIds ids) {
@@ -268,7 +265,7 @@ public abstract sealed class ViewBinder {
     }
   }
 
-  private static final class Using extends ViewBinder {
+  static final class Using extends ViewBinder {
     private final Tables.Viewed viewed;
 
     /** The values that each stored column has, one for each place that names its table. */

@@ -104,6 +104,14 @@ class LocksTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void aClientThatVanishesWithAnUnreadResultLosesItsLock() throws IOException {
+    String url = "postgresql://operator@" + cluster.postgresAddress() + "/" + database;
+    assertThat(Tools.python("vanished_reader.py", List.of("psycopg2"), url))
+        .endsWith("all checks passed\n");
+  }
+
+  @Test
   void aLockCanBeSharedAndBelongsToOneDatabase() throws Exception {
     Jdbc.execute(first, "SELECT pg_advisory_lock_shared(7)");
     gives(

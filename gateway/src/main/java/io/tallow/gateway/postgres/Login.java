@@ -93,13 +93,13 @@ final class Login implements Stage {
 
   private Conversation start(Backend backend) {
     channel.closeFuture().addListener(_ -> backend.close());
-    // Its locks would hold up other clients.
-    Sockets.closeWhenPeerVanishes(channel);
     // By the token alone, so that an operator can still reach a database that has all the places.
     connection.place().takeFor(backend.reserve(null).tenant());
     // The database need not exist: the client may be about to create it.
     Session session = new Session(backend, parameters.get("database"));
     session.setReadsMicroseconds();
+    // Its locks would hold up other clients.
+    Sockets.closeWhenPeerVanishes(channel, () -> !session.transaction().locks().isEmpty());
     StartupSettings.apply(parameters, session.settings());
     deadline.cancel(false);
     Reservation memory = backend.reserve(session.database());

@@ -9,7 +9,6 @@ import io.tallow.model.View;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.catalog.Tables;
-import io.tallow.sql.parse.ResolvedQuery;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
@@ -18,8 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
 
 /**
  * Reads a view from before cluster version 5, whose names and constants follow older rules. Its
@@ -95,8 +92,11 @@ public final class OlderViews {
       List<Object> stored = meaningOf(older);
       View restated = withQuery(view, older.resolved.text());
       tables.forgetViewUses();
-      ViewBinder today = ViewBinder.stored(0, new Tables.Viewed(schema, restated), CaseRule.CURRENT);
-      return stored.equals(meaningOf(today)) ? restated : withQuery(view, NOT_RESTATED.formatted(view.query()));
+      ViewBinder today =
+          ViewBinder.stored(0, new Tables.Viewed(schema, restated), CaseRule.CURRENT);
+      return stored.equals(meaningOf(today))
+          ? restated
+          : withQuery(view, NOT_RESTATED.formatted(view.query()));
     } catch (TallowException refused) {
       return withQuery(view, NOT_RESTATED.formatted(view.query()));
     }

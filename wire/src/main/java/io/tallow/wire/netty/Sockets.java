@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -13,13 +14,16 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Picks epoll where it exists and NIO elsewhere, and sets the options of sockets between nodes. */
 public final class Sockets {
@@ -38,8 +42,11 @@ public final class Sockets {
 
   private static final int PROBE_SECONDS = 5;
 
-  /** Their pauses double from 0.2 s, so these take 25 s. */
-  private static final int MOST_RETRANSMISSIONS = 7;
+  private static final int LONGEST_SILENCE_MILLIS = 35_000;
+
+  /** Caps the kernel's pauses between retries. Linux has it from 6.15 on. */
+  private static final IntegerUnixChannelOption TCP_RTO_MAX_MS =
+      new IntegerUnixChannelOption("TCP_RTO_MAX_MS", /* level= */ 6, /* optname= */ 44);
 
   private static final int BACKLOG = 4096;
 
@@ -61,16 +68,25 @@ public final class Sockets {
         .childOption(ChannelOption.ALLOCATOR, loop.buffers);
   }
 
-  /** Closes a client's connection within about 40 s of the loss of its host, and not in hours. */
-  public static void closeWhenPeerVanishes(Channel connection) {
+  /**
+   * Closes a client's connection within about 40 s of the loss of its host, and not in hours.
+   *
+   * <p>Keep-alive rests while data waits to be sent, and TCP_USER_TIMEOUT would hit slow readers.
+   * So this goes by how long the host has been silent. The host of a client that reads nothing
+   * answers only the kernel's probes of its full window, whose pauses grow to two minutes. Where
+   * they cannot be capped, such a client may be alive, and is closed only if it holds up others.
+   */
+  public static void closeWhenPeerVanishes(Channel connection, BooleanSupplier holdsUpOthers) {
     if (!(connection instanceof EpollSocketChannel socket) || !socket.isOpen()) {
       return;
     }
     socket.config().setTcpKeepIdle(IDLE_SECONDS).setTcpKeepIntvl(PROBE_SECONDS).setTcpKeepCnt(4);
-    // Keep-alive rests while data is unacknowledged, and TCP_USER_TIMEOUT would hit slow readers.
+    boolean probesOften = capPauses(socket);
     Runnable check =
         () -> {
-          if (socket.tcpInfo().retransmits() >= MOST_RETRANSMISSIONS) {
+          EpollTcpInfo state = socket.tcpInfo();
+          if (Math.min(state.lastAckRecv(), state.lastDataRecv()) >= LONGEST_SILENCE_MILLIS
+              && (probesOften || state.retransmits() > 0 || holdsUpOthers.getAsBoolean())) {
             socket.close();
           }
         };
@@ -79,6 +95,14 @@ public final class Sockets {
             .eventLoop()
             .scheduleWithFixedDelay(check, PROBE_SECONDS, PROBE_SECONDS, TimeUnit.SECONDS);
     socket.closeFuture().addListener(_ -> checks.cancel(false));
+  }
+
+  private static boolean capPauses(EpollSocketChannel socket) {
+    try {
+      return socket.config().setOption(TCP_RTO_MAX_MS, PROBE_SECONDS * 1000);
+    } catch (ChannelException unknownOption) {
+      return false;
+    }
   }
 
   static IoHandlerFactory ioHandlers() {

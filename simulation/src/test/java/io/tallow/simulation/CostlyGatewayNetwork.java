@@ -5,6 +5,7 @@ import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Stamp;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.Collections;
@@ -44,6 +45,11 @@ final class CostlyGatewayNetwork implements Network {
       Cost.PARSE_ROW.spend(world, rows);
     }
     return real.call(to, request, timeout);
+  }
+
+  @Override
+  public Stamp stamp() {
+    return real.stamp();
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Network.Handler;
+import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -38,6 +39,11 @@ record DistortingNetwork(
             new DiskRequest.PutObject(
                 put.regionId(), put.name(), objects.apply(put.bytes()), put.to(), put.freesRoom())
         : request;
+  }
+
+  @Override
+  public Stamp stamp() {
+    return real.stamp();
   }
 
   @Override

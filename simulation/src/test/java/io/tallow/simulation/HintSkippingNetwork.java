@@ -4,6 +4,7 @@ import io.tallow.wire.Address;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -13,6 +14,11 @@ record HintSkippingNetwork(Network real, BooleanSupplier skips) implements Netwo
   @Override
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
     return real.call(to, request, timeout);
+  }
+
+  @Override
+  public Stamp stamp() {
+    return real.stamp();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import io.tallow.wire.Address;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -15,6 +16,11 @@ record HoldingNetwork(
   @Override
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
     return real.call(to, request, timeout);
+  }
+
+  @Override
+  public Stamp stamp() {
+    return real.stamp();
   }
 
   @Override

@@ -32,6 +32,10 @@ enum Invariant {
   NEWEST_COMMAND_WINS,
   /** A coordinator relays only pings and probes. */
   COORDINATORS_CARRY_NO_ROWS,
+  /**
+   * A log record's stamp is committed, and no lower than any order that its writer obeyed (S25).
+   */
+  RECORDS_ARE_STAMPED,
   /** A copy of the coordinators probes none of the original's nodes, and routes to none (S17). */
   A_COPY_KEEPS_APART,
 

@@ -6,6 +6,7 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Network.Handler;
+import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,6 +37,11 @@ record OtherBuildNetwork(Network real, VersionRange versions) implements Network
   @Override
   public boolean isUnreachable(Address node) {
     return real.isUnreachable(node);
+  }
+
+  @Override
+  public Stamp stamp() {
+    return real.stamp();
   }
 
   @Override

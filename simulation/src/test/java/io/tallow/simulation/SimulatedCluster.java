@@ -6,6 +6,7 @@ import io.tallow.coordinator.node.CoordinatorNode;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.disk.DiskSettings;
+import io.tallow.disk.LogRecord;
 import io.tallow.disk.client.QuorumLog;
 import io.tallow.disk.client.ReplicatedObjects;
 import io.tallow.disk.node.DiskNode;
@@ -58,6 +59,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -116,6 +118,8 @@ final class SimulatedCluster {
   private Duration flushAge;
   private UnaryOperator<Object> distortion = UnaryOperator.identity();
   private UnaryOperator<byte[]> storedObjects = UnaryOperator.identity();
+
+  private ObjLongConsumer<LogRecord> logWatcher = (_, _) -> {};
 
   SimulatedCluster(World world, IdealConsensus consensus) {
     this.world = world;
@@ -278,6 +282,10 @@ final class SimulatedCluster {
     return releaseOfRequests;
   }
 
+  void watchLogs(ObjLongConsumer<LogRecord> watcher) {
+    logWatcher = watcher;
+  }
+
   ClusterState committedState() {
     return mirror.committed().cluster();
   }
@@ -434,7 +442,7 @@ final class SimulatedCluster {
                     2,
                     mostRegions),
                 client,
-                log,
+                StampChecks.watching(log, logWatcher),
                 new ReplicatedObjects(loop, network, log, client),
                 own == null
                     ? engines.apply(

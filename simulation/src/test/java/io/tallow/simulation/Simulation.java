@@ -61,7 +61,10 @@ final class Simulation {
     client = new RowClient(world, violations, history);
     operator = new Operator(world, violations, catalog, cluster);
     faults = new Faults(world, cluster, consensus, fault -> logger.info("FAULT: {}", fault));
+    var stamps = new StampChecks(violations, cluster);
+    cluster.watchLogs(stamps::logged);
     consensus.afterEachCommit(() -> {
+      stamps.committed();
       catalog.apply(cluster.committedSince(catalog.index()));
       catalog.noteProcedures(cluster.committed());
       faults.afterCommit();
@@ -78,6 +81,7 @@ final class Simulation {
     replyChecks =
         (node, request, reply, failure) -> {
           usualChecks.answered(node, request, reply, failure);
+          stamps.answered(request, reply);
           lookAlikes.answered(node, request, reply, failure);
         };
     world.links().observeWith(replyChecks);

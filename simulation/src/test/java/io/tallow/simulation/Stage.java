@@ -92,7 +92,11 @@ final class Stage {
       cluster.setFlushAge(flushAge);
     }
     client = new RowClient(world, violations, new RowHistory(world, violations, catalog));
+    var stamps = new StampChecks(violations, cluster);
+    cluster.watchLogs(stamps::logged);
+    world.links().observeWith((_, request, reply, _) -> stamps.answered(request, reply));
     consensus.afterEachCommit(() -> {
+      stamps.committed();
       catalog.apply(cluster.committedSince(catalog.index()));
       catalog.noteProcedures(cluster.committed());
       List.copyOf(triggers).stream()

@@ -48,7 +48,8 @@ final class LeaseWork {
     briefer = new Briefer(services, regions, log::segments);
     handovers = new Handovers(services, regions, log::segments);
     VersionCheck versions = new VersionCheck(services.coordinator());
-    ChangeLog changes = new ChangeLog(log, regions, housekeeper, briefer);
+    ChangeLog changes =
+        new ChangeLog(log, services.network().stamp(), regions, housekeeper, briefer);
     writes = new Writes(services, changes, regions, versions, housekeeper);
     procedureWork = new ProcedureWork(services, regions, housekeeper, briefer, writes::hasRoomFor);
     scans = new Scans(services, log, regions, versions);

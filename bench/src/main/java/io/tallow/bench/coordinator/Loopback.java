@@ -15,6 +15,7 @@ import io.tallow.wire.netty.Transport;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.peers.PeerService;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Stamp;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -77,6 +78,11 @@ record Loopback(
             return powerless.contains(node.address())
                 ? new CompletableFuture<>()
                 : outgoing.call(to, request, timeout);
+          }
+
+          @Override
+          public Stamp stamp() {
+            return new Stamp();
           }
 
           @Override

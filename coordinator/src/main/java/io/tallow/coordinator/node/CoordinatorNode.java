@@ -18,6 +18,7 @@ import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.time.HostClocks;
+import io.tallow.model.version.Feature;
 import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CatalogStamp;
@@ -219,16 +220,24 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     // The leader's two copies of the state thus share their schemas.
     Entry own = current == null ? null : current.proposed(bytes);
     Entry entry = own != null ? own : Codec.decode(bytes, Entry.class);
+    boolean isApplied = committed.apply(entry, current == null ? _ -> {} : current::touched);
+    raiseStamp();
     if (current == null) {
-      committed.apply(entry, _ -> {});
       if (spare != null) {
         spare.apply(entry);
       }
-    } else if (committed.apply(entry, current::touched) && !current.applied(entry)) {
+    } else if (isApplied && !current.applied(entry)) {
       // A proposal of an earlier term got in first, so the working state is out of date.
       lead(term);
     }
     committed.requireSpokenBy(config.versions());
+  }
+
+  /** Nothing may be sent between the commit and this (S25). */
+  private void raiseStamp() {
+    if (Feature.STAMPS.isOn(committed.cluster().version())) {
+      environment.network().stamp().hear(committed.cluster().index());
+    }
   }
 
   @Override
@@ -300,6 +309,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     Committed.Snapshot decoded = Committed.Snapshot.decode(snapshot);
     spare = new SpareState(environment.loop(), decoded);
     committed = new Committed(decoded);
+    raiseStamp();
     pages = new CatalogPages(environment.loop(), committed.history());
     committed.requireSpokenBy(config.versions());
   }

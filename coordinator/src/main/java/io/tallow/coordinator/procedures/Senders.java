@@ -8,7 +8,9 @@ import io.tallow.procedure.Outcome;
 import io.tallow.wire.Address;
 import io.tallow.wire.CorrectionOrder;
 import io.tallow.wire.GatewayRequest;
+import io.tallow.wire.Role;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Asks the gateway of a correction or a block whether its client still waits (S19, S20). */
@@ -43,6 +45,9 @@ final class Senders {
       CorrectionOrder.Sender sender,
       GatewayRequest.IsAwaited question,
       Supplier<Outcome<Task, Change>> then) {
+    if (mayBeAnOriginals(context, sender.gateway())) {
+      throw notAwaited();
+    }
     return context.call(
         "its gateway",
         io ->
@@ -56,11 +61,24 @@ final class Senders {
             return ask(context, sender, repeat, then);
           }
           if (!answer.byClient()) {
-            throw new TallowException(
-                ErrorCode.SERIALIZATION_FAILURE,
-                "its client no longer waited, or its gateway did not answer");
+            throw notAwaited();
           }
           return then.get();
         });
+  }
+
+  /** A procedure keeps its gateway's address when the coordinators forget all others (S17). */
+  private static boolean mayBeAnOriginals(Context context, Address gateway) {
+    List<Address> known =
+        context.state().nodes(Role.GATEWAY).stream()
+            .map(node -> node.identity().address())
+            .toList();
+    return !known.contains(gateway) && known.stream().anyMatch(each -> each.port() == 0);
+  }
+
+  private static TallowException notAwaited() {
+    return new TallowException(
+        ErrorCode.SERIALIZATION_FAILURE,
+        "its client no longer waited, or its gateway did not answer");
   }
 }

@@ -41,6 +41,7 @@ import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Stamp;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -269,6 +270,11 @@ final class PaperFleet implements Network {
                         CompletableFuture.failedFuture(
                             new CallFailure(CallFailure.Kind.TIMED_OUT, to)))
                 : completedFuture((R) answer(host, to, request)));
+  }
+
+  @Override
+  public Stamp stamp() {
+    return new Stamp();
   }
 
   @Override

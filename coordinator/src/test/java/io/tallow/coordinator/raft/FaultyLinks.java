@@ -6,6 +6,7 @@ import io.tallow.wire.Request;
 import io.tallow.wire.layout.Layout;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Stamp;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -145,6 +146,11 @@ final class FaultyLinks {
       private <R> CompletableFuture<R> lost() {
         return loop.sleep(Duration.ofMillis(5))
             .thenCompose(_ -> CompletableFuture.failedFuture(new IOException("lost")));
+      }
+
+      @Override
+      public Stamp stamp() {
+        return new Stamp();
       }
 
       @Override

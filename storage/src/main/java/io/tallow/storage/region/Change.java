@@ -30,6 +30,10 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
   /** Set in the first byte if the body is a Zstandard frame. */
   private static final int IS_COMPRESSED = 0x40;
 
+  /** The first byte of a payload that has a stamp, and then what it would hold without one. */
+  private static final byte STAMPED = (byte) (HAS_HEADER | 2);
+
+  private static final int STAMP_BYTES = 1 + Long.BYTES;
   private static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
 
   /** Live batches are mostly smaller. They come too seldom to find the compressor in the caches. */
@@ -37,7 +41,7 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
 
   private static final int ZSTD_LEVEL = 1;
 
-  /** What the body is. The codes are stored, so they never change. */
+  /** What the body is. The codes are stored, so they never change. 2 marks a stamp. */
   public enum Kind {
     /** A row batch. */
     ROWS(1);
@@ -69,10 +73,15 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
 
   /** Reads the payload of a log record, of this release or an earlier one. */
   public static Change fromPayload(byte[] payload) {
-    if ((payload[0] & HAS_HEADER) == 0) {
-      return new Change(Kind.ROWS, null, 0, payload);
+    int start = startOf(payload);
+    if ((payload[start] & HAS_HEADER) == 0) {
+      return new Change(
+          Kind.ROWS,
+          null,
+          0,
+          start == 0 ? payload : Arrays.copyOfRange(payload, start, payload.length));
     }
-    ByteBuffer header = ByteBuffer.wrap(payload);
+    ByteBuffer header = ByteBuffer.wrap(payload).position(start);
     return new Change(
         Kind.of(header.get()),
         new ChangeId(header.getLong(), header.getLong()),
@@ -80,13 +89,22 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
         bodyOf(payload));
   }
 
+  /** Returns the stamp of the owner that logged a payload, as it was then, or 0 (S25). */
+  public static long stampOf(byte[] payload) {
+    return payload[0] == STAMPED ? ByteBuffer.wrap(payload).getLong(1) : 0;
+  }
+
+  private static int startOf(byte[] payload) {
+    return payload[0] == STAMPED ? STAMP_BYTES : 0;
+  }
+
   private static byte[] bodyOf(byte[] payload) {
+    int start = startOf(payload) + HEADER_BYTES;
     if (!isCompressed(payload)) {
-      return Arrays.copyOfRange(payload, HEADER_BYTES, payload.length);
+      return Arrays.copyOfRange(payload, start, payload.length);
     }
-    byte[] body = new byte[plainBytes(payload) - HEADER_BYTES];
-    Zstd.decompressByteArray(
-        body, 0, body.length, payload, HEADER_BYTES, payload.length - HEADER_BYTES);
+    byte[] body = new byte[plainBytes(payload) - start];
+    Zstd.decompressByteArray(body, 0, body.length, payload, start, payload.length - start);
     return body;
   }
 
@@ -95,40 +113,40 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
     if (!isCompressed(payload)) {
       return payload.length;
     }
-    int stored = payload.length - HEADER_BYTES;
-    return HEADER_BYTES + Math.toIntExact(Zstd.getFrameContentSize(payload, HEADER_BYTES, stored));
+    int start = startOf(payload) + HEADER_BYTES;
+    return start
+        + Math.toIntExact(Zstd.getFrameContentSize(payload, start, payload.length - start));
   }
 
   private static boolean isCompressed(byte[] payload) {
-    return (payload[0] & HAS_HEADER) != 0 && (payload[0] & IS_COMPRESSED) != 0;
+    byte first = payload[startOf(payload)];
+    return (first & HAS_HEADER) != 0 && (first & IS_COMPRESSED) != 0;
   }
 
-  /** Compresses a large body, if that makes it shorter. */
-  public byte[] toCompressedPayload() {
-    if (id == null || body.length < LEAST_BYTES_TO_COMPRESS) {
-      return toPayload();
+  /**
+   * Gives what the log stores.
+   *
+   * @param stamp 0 for none. Only builds of cluster version 6 can read any other.
+   * @param mayCompress whether to compress a large body, if that makes it shorter
+   */
+  public byte[] toPayload(long stamp, boolean mayCompress) {
+    byte[] frame =
+        mayCompress && id != null && body.length >= LEAST_BYTES_TO_COMPRESS
+            ? Zstd.compress(body, ZSTD_LEVEL)
+            : body;
+    boolean isCompressed = frame.length < body.length;
+    byte[] stored = isCompressed ? frame : body;
+    ByteBuffer payload =
+        ByteBuffer.allocate(
+            (stamp == 0 ? 0 : STAMP_BYTES) + (id == null ? 0 : HEADER_BYTES) + stored.length);
+    if (stamp != 0) {
+      payload.put(STAMPED).putLong(stamp);
     }
-    byte[] frame = Zstd.compress(body, ZSTD_LEVEL);
-    if (frame.length >= body.length) {
-      return toPayload();
+    if (id != null) {
+      payload.put((byte) (kind.firstByte | (isCompressed ? IS_COMPRESSED : 0)));
+      payload.putLong(id.sender()).putLong(id.serial()).putLong(notAfter);
     }
-    byte[] payload = new Change(kind, id, notAfter, frame).toPayload();
-    payload[0] |= IS_COMPRESSED;
-    return payload;
-  }
-
-  /** Only builds of cluster version 5 can read the payload of a change that has an id. */
-  public byte[] toPayload() {
-    if (id == null) {
-      return body;
-    }
-    return ByteBuffer.allocate(HEADER_BYTES + body.length)
-        .put(kind.firstByte)
-        .putLong(id.sender())
-        .putLong(id.serial())
-        .putLong(notAfter)
-        .put(body)
-        .array();
+    return payload.put(stored).array();
   }
 
   /**

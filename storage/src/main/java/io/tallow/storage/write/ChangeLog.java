@@ -12,6 +12,7 @@ import io.tallow.storage.upkeep.Briefer;
 import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.runtime.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,12 +24,15 @@ public final class ChangeLog {
   public record Item(Region region, Change change) {}
 
   private final LogWriter log;
+  private final Stamp stamp;
   private final Regions regions;
   private final Housekeeper housekeeper;
   private final Briefer briefer;
 
-  public ChangeLog(LogWriter log, Regions regions, Housekeeper housekeeper, Briefer briefer) {
+  public ChangeLog(
+      LogWriter log, Stamp stamp, Regions regions, Housekeeper housekeeper, Briefer briefer) {
     this.log = log;
+    this.stamp = stamp;
     this.regions = regions;
     this.housekeeper = housekeeper;
     this.briefer = briefer;
@@ -48,8 +52,7 @@ public final class ChangeLog {
     for (Item item : items) {
       RegionSpec spec = item.region().spec();
       // Compressing costs more than it saves on one copy.
-      byte[] payload =
-          log.isReplicated() ? item.change().toCompressedPayload() : item.change().toPayload();
+      byte[] payload = item.change().toPayload(stamp.index(), log.isReplicated());
       records.add(new LogRecord(spec.regionId(), spec.epoch(), payload));
     }
     for (Item item : items) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.wire.ChangeId;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -15,14 +16,16 @@ class ChangeTest {
   void aPayloadKeepsTheKindTheIdAndTheBody() {
     Change change = new Change(Change.Kind.ROWS, new ChangeId(-7, 42), -5, ROWS);
 
-    assertThat(Change.fromPayload(change.toPayload())).usingRecursiveComparison().isEqualTo(change);
+    assertThat(Change.fromPayload(change.toPayload(0, false)))
+        .usingRecursiveComparison()
+        .isEqualTo(change);
   }
 
   @Test
   void rowsWithoutAnIdAreLoggedAsEarlierReleasesLoggedThem() {
     Change change = new Change(Change.Kind.ROWS, null, 0, ROWS);
 
-    assertThat(change.toPayload()).isEqualTo(ROWS);
+    assertThat(change.toPayload(0, false)).isEqualTo(ROWS);
     assertThat(Change.fromPayload(ROWS)).usingRecursiveComparison().isEqualTo(change);
   }
 
@@ -31,23 +34,42 @@ class ChangeTest {
     byte[] body = new byte[100_000];
     body[0] = ROWS[0];
     Change change = new Change(Change.Kind.ROWS, new ChangeId(-7, 42), -5, body);
-    byte[] payload = change.toCompressedPayload();
+    byte[] payload = change.toPayload(0, true);
 
     assertThat(payload).hasSizeLessThan(1000);
-    assertThat(Change.plainBytes(payload)).isEqualTo(change.toPayload().length);
-    assertThat(Change.fromPayload(payload).toPayload()).isEqualTo(change.toPayload());
-    assertThat(new Change(Change.Kind.ROWS, null, 0, body).toCompressedPayload()).isEqualTo(body);
+    assertThat(Change.plainBytes(payload)).isEqualTo(change.toPayload(0, false).length);
+    assertThat(Change.fromPayload(payload).toPayload(0, false))
+        .isEqualTo(change.toPayload(0, false));
+    assertThat(new Change(Change.Kind.ROWS, null, 0, body).toPayload(0, true)).isEqualTo(body);
 
     new Random(1).nextBytes(body);
-    assertThat(change.toCompressedPayload()).isEqualTo(change.toPayload());
+    assertThat(change.toPayload(0, true)).isEqualTo(change.toPayload(0, false));
   }
 
   @Test
   void anUnknownKindIsRefused() {
-    byte[] payload = new Change(Change.Kind.ROWS, new ChangeId(1, 2), 3, ROWS).toPayload();
+    byte[] payload = new Change(Change.Kind.ROWS, new ChangeId(1, 2), 3, ROWS).toPayload(0, false);
     payload[0] = (byte) 0xff;
 
     assertThatThrownBy(() -> Change.fromPayload(payload))
         .hasMessage("unknown kind of log record 127");
+  }
+
+  @Test
+  void everyFormOfPayloadCanHaveAStamp() {
+    byte[] large = new byte[100_000];
+    large[0] = 1;
+    for (Change change :
+        List.of(
+            new Change(Change.Kind.ROWS, null, 0, ROWS),
+            new Change(Change.Kind.ROWS, new ChangeId(1, 2), 3, ROWS),
+            new Change(Change.Kind.ROWS, new ChangeId(1, 2), 3, large))) {
+      byte[] payload = change.toPayload(77, true);
+
+      assertThat(Change.stampOf(payload)).isEqualTo(77);
+      assertThat(Change.stampOf(change.toPayload(0, true))).isZero();
+      assertThat(Change.plainBytes(payload)).isEqualTo(change.toPayload(77, false).length);
+      assertThat(Change.fromPayload(payload)).usingRecursiveComparison().isEqualTo(change);
+    }
   }
 }

@@ -8,18 +8,27 @@ import io.tallow.wire.Request;
 import io.tallow.wire.layout.Layout;
 import io.tallow.wire.layout.Replies;
 import io.tallow.wire.layout.Sink;
+import io.tallow.wire.runtime.Stamp;
 
 /**
  * Calls on a connection: a 4-byte length, an 8-byte call id, one byte that is 1 for a failure, and
  * the message in its {@link Layout}. A caller cancels a call by sending its id alone.
+ *
+ * <p>A {@link Stamp} seldom changes, so it has a frame of its own, which holds for all after it.
  */
 final class Frames {
   static final int MAX_BYTES = 256 << 20;
 
+  /** The call id of a frame that holds a stamp, in the place of a message. */
+  static final long STAMP = -1;
+
   private static final int LENGTH_BYTES = Integer.BYTES;
   private static final int HEADER_BYTES = LENGTH_BYTES + Long.BYTES + 1;
   private static final Layout REQUESTS = Layout.of(Request.class);
+  private static final Layout STAMPS = Layout.of(Stamped.class);
   private static final Layout FAILURES = Layout.of(Failure.class);
+
+  private record Stamped(long index) {}
 
   private record Failure(ErrorCode code, String message) {}
 
@@ -31,6 +40,14 @@ final class Frames {
 
   static ByteBuf cancel(ByteBufAllocator allocator, long callId) {
     return seal(allocator.ioBuffer(HEADER_BYTES).writeInt(0).writeLong(callId));
+  }
+
+  static Sink stamp(long index) {
+    return encode(STAMP, false, STAMPS, new Stamped(index));
+  }
+
+  static long readStamp(Frame frame) {
+    return ((Stamped) STAMPS.decode(frame)).index();
   }
 
   static Sink reply(long callId, Class<?> requestType, Object reply) {

@@ -69,14 +69,14 @@ final class Inbound extends Link {
     NettyNetwork forAppends = network.forAppends();
     if (accepted && !theirs.serving() && forAppends != null) {
       state = State.REFUSED;
-      context.deregister().addListener(_ -> moveTo(forAppends, context.channel()));
+      context.deregister().addListener(_ -> moveTo(forAppends, context.channel(), theirs));
     } else {
-      answerHello(context, accepted);
+      answerHello(context, theirs, accepted);
     }
   }
 
   /** The caller sends nothing more until its hello is answered, so no frame is left behind. */
-  private void moveTo(NettyNetwork other, Channel channel) {
+  private void moveTo(NettyNetwork other, Channel channel, Hello theirs) {
     if (!channel.isOpen()) {
       return;
     }
@@ -93,16 +93,16 @@ final class Inbound extends Link {
                   if (registered.isSuccess() && channel.isActive()) {
                     var successor = new Inbound(transport, other);
                     successor.answerHello(
-                        channel.pipeline().addLast(successor).context(successor), true);
+                        channel.pipeline().addLast(successor).context(successor), theirs, true);
                   }
                 }));
   }
 
-  private void answerHello(ChannelHandlerContext context, boolean accepted) {
+  private void answerHello(ChannelHandlerContext context, Hello theirs, boolean accepted) {
     state = accepted ? State.ACCEPTED : State.REFUSED;
     var sent = context.writeAndFlush(transport.hello(accepted).toFrame(context.alloc()));
     if (accepted) {
-      useSocket();
+      useSocket(theirs, transport.stamp());
     } else {
       sent.addListener(ChannelFutureListener.CLOSE);
     }

@@ -8,8 +8,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.TooLongFrameException;
+import io.tallow.model.version.Feature;
 import io.tallow.wire.layout.Sink;
 import io.tallow.wire.layout.Source;
+import io.tallow.wire.runtime.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,11 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
   private @Nullable ChannelHandlerContext context;
   private @Nullable DirectSocket socket;
   private boolean flushDue;
+
+  /** Null while the peer is not accepted, and if it knows no stamps. */
+  private @Nullable Stamp stamp;
+
+  private long sentStamp;
 
   /** Frames for the socket. There are none while the channel holds any, which keeps the order. */
   private final List<Sink> gathered = new ArrayList<>(2);
@@ -53,18 +60,22 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
   }
 
   /** Call it once the peer is accepted. The connection's handlers and its loop are then final. */
-  final void useSocket() {
+  final void useSocket(Hello peer, Stamp own) {
+    // An older build must still be able to read why the cluster refuses it.
+    stamp = Feature.STAMPS.isOn(peer.versions().newest()) ? own : null;
     socket = DirectSocket.attach(requireNonNull(context).channel(), this);
     channelMayHoldBytes = true;
   }
 
   final void send(Sink frame) {
+    addStamp();
     add(frame);
     flushLater();
   }
 
   /** Sends at once, for a peer that should work while this node does. */
   final void sendNow(Sink frame) {
+    addStamp();
     add(frame);
     sendAdded();
   }
@@ -75,6 +86,7 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
 
   /** Completes the promise once the frame's memory is free. */
   final void send(ByteBuf frame, ChannelPromise sent) {
+    addStamp();
     addToChannel(frame, sent);
     flushLater();
   }
@@ -89,6 +101,21 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
     }
     channelMayHoldBytes = channelMayHoldBytes && socket.channelHoldsBytes();
     return !channelMayHoldBytes;
+  }
+
+  private void addStamp() {
+    if (stamp != null && stamp.index() > sentStamp) {
+      sentStamp = stamp.index();
+      add(Frames.stamp(sentStamp));
+    }
+  }
+
+  private void deliver(ChannelHandlerContext from, Frame frame) {
+    if (stamp != null && frame.callId() == Frames.STAMP) {
+      stamp.hear(Frames.readStamp(frame));
+    } else {
+      receive(from, frame);
+    }
   }
 
   private void add(Sink frame) {
@@ -164,7 +191,7 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
       if (size > length - next - Integer.BYTES) {
         break;
       }
-      receive(from, new Frame(bytes, next + Integer.BYTES, (int) size));
+      deliver(from, new Frame(bytes, next + Integer.BYTES, (int) size));
       next += Integer.BYTES + (int) size;
     }
     if (next < length) {
@@ -185,7 +212,7 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
         complete(from, partial, bytes);
       }
       while (bytes.isReadable() && lacking(bytes) <= 0) {
-        receive(from, new Frame(bytes.readSlice(bytes.readInt())));
+        deliver(from, new Frame(bytes.readSlice(bytes.readInt())));
       }
       if (bytes.isReadable()) {
         partial = from.alloc().compositeBuffer(Integer.MAX_VALUE);
@@ -209,7 +236,7 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
     }
     partial = null;
     try {
-      receive(from, new Frame(frame.readSlice(frame.readInt())));
+      deliver(from, new Frame(frame.readSlice(frame.readInt())));
     } finally {
       frame.release();
     }

@@ -12,6 +12,7 @@ import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Network.Handler;
+import io.tallow.wire.runtime.Stamp;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -107,6 +108,11 @@ public final class NettyNetwork implements Network {
 
   void shareConnectionsWith(List<NettyNetwork> helpers) {
     sharing.setHelpers(helpers);
+  }
+
+  @Override
+  public Stamp stamp() {
+    return transport.stamp();
   }
 
   @Override

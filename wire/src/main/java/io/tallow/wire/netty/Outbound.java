@@ -250,7 +250,7 @@ final class Outbound extends Link {
   private void greet(Channel channel, Hello theirs) {
     if (transport.accepts(peer.toString(), theirs) && theirs.serving()) {
       greeted = channel;
-      useSocket();
+      useSocket(theirs, transport.stamp());
       unsent.values().forEach(this::send);
       unsent.clear();
     } else {

@@ -4,6 +4,7 @@ import io.tallow.wire.Address;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -131,6 +132,11 @@ public final class SpreadNetwork implements Network {
     } else {
       helper.loop().toHelper(() -> helper.network().connect(to));
     }
+  }
+
+  @Override
+  public Stamp stamp() {
+    return own.stamp();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tallow.wire.netty;
 import io.netty.handler.codec.DecoderException;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
+import io.tallow.wire.runtime.Stamp;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,7 @@ public final class Transport {
   private final Optional<Credentials> credentials;
   private final Map<Address, NettyNetwork> neighbours = new ConcurrentHashMap<>();
   private final Map<String, Callable<StatusPage>> pages = new ConcurrentHashMap<>();
+  private final Stamp stamp = new Stamp();
   private volatile String clusterId = "";
   private volatile @Nullable String olderPeer;
   private long lastComplaint = System.nanoTime() - COMPLAINT_GAP_NANOS;
@@ -51,6 +53,10 @@ public final class Transport {
   /** Where a process of this cluster with an earlier release was last greeted, if one ever was. */
   public Optional<String> olderPeer() {
     return Optional.ofNullable(olderPeer);
+  }
+
+  Stamp stamp() {
+    return stamp;
   }
 
   Map<String, Callable<StatusPage>> pages() {

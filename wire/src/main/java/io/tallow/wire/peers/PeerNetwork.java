@@ -8,6 +8,7 @@ import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Network.Handler;
+import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -101,6 +102,11 @@ public final class PeerNetwork implements Network {
         return known.send(request, now, deadline, receiver);
       }
     };
+  }
+
+  @Override
+  public Stamp stamp() {
+    return direct.stamp();
   }
 
   @Override

@@ -36,6 +36,9 @@ public interface Network {
     };
   }
 
+  /** That of this process, which every request and reply raises at its receiver. */
+  Stamp stamp();
+
   /** Starts answering at this node's address. */
   void serve(Handler handler);
 

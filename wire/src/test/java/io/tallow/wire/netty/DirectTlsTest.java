@@ -10,8 +10,10 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.layout.Layout;
 import io.tallow.wire.layout.Sink;
+import io.tallow.wire.runtime.Stamp;
 import java.io.DataInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -182,7 +184,8 @@ class DirectTlsTest {
     void receive(ChannelHandlerContext context, Frame frame) {
       if (!usesSocket) {
         usesSocket = true;
-        useSocket();
+        // Its frames have no call ids, and so no stamps.
+        useSocket(new Hello(new VersionRange(5, 5), "one", true), new Stamp());
       }
       Sink reply = BYTES.encode(frame.whole(), Integer.BYTES);
       reply.fill(0, Integer.BYTES, reply.totalBytes() - Integer.BYTES);

@@ -369,4 +369,23 @@ class NettyNetworkTest {
   private static Kind kind(CompletableFuture<?> call) {
     return ((CallFailure) failure(call)).kind();
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 20})
+  void aRequestAndItsReplyEachBringTheirSendersStamp(int bytes) throws IOException {
+    Node server = new Node(transport("one"));
+    List<Long> heard = new ArrayList<>();
+    server.serving(request -> {
+      heard.add(server.network.stamp().index());
+      server.network.stamp().hear(heard.getLast() + 1);
+      return ECHO.handle(request);
+    });
+
+    for (long index : List.of(10L, 20L)) {
+      caller.network.stamp().hear(index);
+      caller.send(server.address, new byte[bytes], LONG).join();
+      assertThat(caller.network.stamp().index()).isEqualTo(index + 1);
+    }
+    assertThat(heard).containsExactly(10L, 20L);
+  }
 }

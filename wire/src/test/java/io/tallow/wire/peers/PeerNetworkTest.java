@@ -17,6 +17,7 @@ import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Stamp;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
@@ -222,6 +223,11 @@ class PeerNetworkTest {
           @Override
           public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
             return new CompletableFuture<>();
+          }
+
+          @Override
+          public Stamp stamp() {
+            return new Stamp();
           }
 
           @Override

@@ -41,6 +41,7 @@ public final class Links {
   private final Map<Link, Impairment> impairments = new HashMap<>();
   private final Map<Link, Integer> largestMessages = new HashMap<>();
   private final Map<Address, Uplink> uplinks = new HashMap<>();
+  boolean stampsRequests = true;
   private boolean relaying = true;
   private Observer observer = (_, _, _, _) -> {};
   private double dropRate;
@@ -100,6 +101,11 @@ public final class Links {
   /** Whether relays carry anything but pings. If not, there is no way around a cut. */
   public void allowRelays(boolean allowed) {
     relaying = allowed;
+  }
+
+  /** Plants a fault: only replies carry stamps from now on. */
+  public void dropStampsOfRequests() {
+    stampsRequests = false;
   }
 
   boolean carries(Request<?> request) {

@@ -10,6 +10,7 @@ import io.tallow.wire.runtime.CoreTimes;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Network.Handler;
+import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -32,6 +33,7 @@ final class SimulatedProcess implements Loop, Network {
   final Set<Runnable> connectionBreaks = new LinkedHashSet<>();
   private final Machine machine;
   private final World world;
+  private final Stamp stamp;
   private final List<Runnable> held = new ArrayList<>();
   private final List<SimulatedProcess> otherLoops = new ArrayList<>();
 
@@ -45,6 +47,11 @@ final class SimulatedProcess implements Loop, Network {
   private boolean ended;
 
   SimulatedProcess(Machine machine) {
+    this(machine, new Stamp());
+  }
+
+  private SimulatedProcess(Machine machine, Stamp stamp) {
+    this.stamp = stamp;
     this.machine = machine;
     this.world = machine.world;
     Cores cores = machine.cores;
@@ -54,7 +61,7 @@ final class SimulatedProcess implements Loop, Network {
   }
 
   SimulatedProcess addLoop() {
-    otherLoops.add(new SimulatedProcess(machine));
+    otherLoops.add(new SimulatedProcess(machine, stamp));
     return otherLoops.getLast();
   }
 
@@ -194,6 +201,11 @@ final class SimulatedProcess implements Loop, Network {
   }
 
   @Override
+  public Stamp stamp() {
+    return stamp;
+  }
+
+  @Override
   public void serve(Handler handler) {
     this.handler = handler;
   }
@@ -234,6 +246,7 @@ final class SimulatedProcess implements Loop, Network {
     final Address to;
     final Request<R> request;
     final CompletableFuture<R> reply = new CompletableFuture<>();
+    final long sentStamp = world.links().stampsRequests ? stamp.index() : 0;
     boolean arrived;
     boolean refused;
 
@@ -272,6 +285,7 @@ final class SimulatedProcess implements Loop, Network {
 
     void handle(SimulatedProcess server, Runnable broken) {
       payForMessage();
+      server.stamp.hear(sentStamp);
       CompletableFuture<?> answer;
       try {
         answer = server.handler.handle(request);
@@ -291,15 +305,21 @@ final class SimulatedProcess implements Loop, Network {
         if (!server.ended && !work.isCancelled()) {
           payForMessage();
           world.links().observe(to, request, value, failure);
-          respond(value, failure == null ? null : TallowException.of(failure));
+          respond(
+              value, failure == null ? null : TallowException.of(failure), server.stamp.index());
         }
       });
     }
 
-    @SuppressWarnings("unchecked")
     void respond(Object value, RuntimeException failure) {
+      respond(value, failure, 0);
+    }
+
+    @SuppressWarnings("unchecked")
+    void respond(Object value, RuntimeException failure, long repliedStamp) {
       Runnable complete =
           () -> {
+            stamp.hear(repliedStamp);
             payForMessage();
             var _ =
                 failure == null ? reply.complete((R) value) : reply.completeExceptionally(failure);

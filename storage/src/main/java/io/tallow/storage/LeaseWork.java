@@ -20,6 +20,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.Metric;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.fair.BackgroundBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,6 +30,7 @@ final class LeaseWork {
   private final LogWriter log;
   private final LogTimer logTimer;
   private final Inheritances inheritances;
+  private final BackgroundBudget background;
   private final Regions regions;
   private final Writes writes;
   private final Scans scans;
@@ -43,6 +45,7 @@ final class LeaseWork {
     log = services.log().openWriter(lease.id());
     logTimer = new LogTimer(services.loop(), log);
     inheritances = services.inheritances();
+    background = services.background();
     regions = new Regions(services);
     housekeeper = new Housekeeper(services, lease.id(), regions, log::pressure);
     briefer = new Briefer(services, regions, log::segments);
@@ -98,7 +101,7 @@ final class LeaseWork {
     return switch (request) {
       case StorageRequest.Write write -> {
         inheritances.giveWay();
-        scans.giveWay();
+        background.noteLiveRequest();
         yield writes.write(write);
       }
       case StorageRequest.Scan scan -> scans.scan(scan);

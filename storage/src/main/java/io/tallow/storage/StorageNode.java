@@ -18,6 +18,8 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.fair.Background;
+import io.tallow.wire.fair.BackgroundBudget;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.node.ConfirmedClock;
 import io.tallow.wire.node.CoordinatorClient;
@@ -27,6 +29,7 @@ import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,7 @@ public final class StorageNode {
       Engine engine,
       SharedWorkers workers) {
     this.network = environment.network();
+    var background = new BackgroundBudget(environment.loop());
     this.services =
         new Services(
             environment.loop(),
@@ -64,11 +68,13 @@ public final class StorageNode {
             objects,
             engine,
             workers,
+            background,
             new ReplayMemory(environment.loop(), engine, config),
             new Inheritances(
                 environment.loop(),
                 objects,
                 log,
+                background,
                 () -> config.inheritanceLimit() - engine.memtableBytes()),
             new ConfirmedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);
@@ -91,6 +97,8 @@ public final class StorageNode {
   public List<Metric> metrics() {
     List<Metric> metrics = new ArrayList<>(tenure == null ? List.of() : tenure.metrics());
     metrics.addAll(services.inheritances().metrics());
+    EnumSet.complementOf(EnumSet.of(Background.REPAIR))
+        .forEach(kind -> metrics.add(services.background().metric(kind)));
     metrics.add(
         Metric.of("tallow_storage_leases_total", "Leases taken since the start", (double) attempt));
     return metrics;

@@ -50,6 +50,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** One real storage node, whose log, objects and coordinator a test controls. */
@@ -85,6 +86,11 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   long entries;
 
   Bench(long unflushedLimit) {
+    this(unflushedLimit, _ -> {});
+  }
+
+  Bench(long unflushedLimit, Consumer<World> beforeBoot) {
+    beforeBoot.accept(world);
     caller = world.machine("coordinator").boot().network();
     caller.serve(request -> {
       Object answer = answer(request);

@@ -1,5 +1,7 @@
 package io.tallow.storage;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -8,6 +10,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.storage.upkeep.Housekeeper;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.ApplyRegions;
@@ -15,6 +18,7 @@ import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.StorageRequest.Write;
+import io.tallow.wire.simulated.Cores;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +59,37 @@ class HousekeepingTest {
     }
 
     assertThat(write(bench, regions, quiet, 1)).isEqualTo(Outcome.DONE);
+  }
+
+  /** Rows are due after 108 to 216 s, and late after that. At full speed, one flushes a second. */
+  @ParameterizedTest
+  @CsvSource({"0, 150, 58, 62", "0.8, 150, 7, 12", "0.8, 220, 58, 62"})
+  void flushesAreSpreadOutAndGiveWayUntilTheyAreLate(
+      double othersLoad, int fromSecond, int least, int most) {
+    int regions = 120;
+    Bench bench =
+        new Bench(
+            1 << 30,
+            world -> {
+              var cores = new Cores(world, 1);
+              cores.lose(othersLoad);
+              world.machine("storage").runOn(cores);
+            });
+    bench.world.machine("storage").warmUp();
+    open(bench, 0, regions, Bench.schema(1));
+    bench.world.runFor(Duration.ofMinutes(5));
+    long start = bench.world.nanoTime();
+    for (int second = 0; second < fromSecond + 60; second++) {
+      if (second == fromSecond) {
+        bench.asked.clear();
+      }
+      for (int region = 0; region < regions; region++) {
+        write(bench, region, Bench.schema(1), 1);
+      }
+      bench.world.runFor(Duration.ofSeconds(second + 1).minusNanos(bench.world.nanoTime() - start));
+    }
+
+    assertThat(bench.asked(CoordinatorRequest.CommitManifest.class)).hasSizeBetween(least, most);
   }
 
   @Test

@@ -120,7 +120,8 @@ public final class DiskNode {
         Metric.of(
             "tallow_disk_copies_missing",
             "Objects and log segments that are missing or damaged here",
-            service.upkeep.missingCopies()));
+            service.upkeep.missingCopies()),
+        service.upkeep.shareForRepair());
   }
 
   private final class Service {

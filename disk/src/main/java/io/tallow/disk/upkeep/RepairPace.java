@@ -2,7 +2,8 @@ package io.tallow.disk.upkeep;
 
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.wire.Done;
-import io.tallow.wire.fair.SpareTime;
+import io.tallow.wire.fair.Background;
+import io.tallow.wire.fair.BackgroundBudget;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -18,36 +19,35 @@ final class RepairPace {
   private static final long SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
   private static final double HARMLESS_SYNC_SECONDS = 0.010;
 
-  /** The load that called for a rest may be gone by then. At the default rate, none is so long. */
-  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(10).toNanos();
-
   private final Loop loop;
   private final Throttle throttle;
   private final double nanosPerByte;
   private final Map<Urgency, Long> restsUntil = new EnumMap<>(Urgency.class);
   private final DiskCondition disk;
-  private final SpareTime cores;
+  private final BackgroundBudget budget;
 
   private long sampledAt;
   private double syncs;
   private double syncSeconds;
   private double diskShare = 1;
 
-  RepairPace(Loop loop, long bytesPerSecond, DiskCondition disk) {
+  RepairPace(Loop loop, long bytesPerSecond, DiskCondition disk, BackgroundBudget budget) {
     this.loop = loop;
     this.throttle = new Throttle(loop, bytesPerSecond);
     this.nanosPerByte = 1e9 / bytesPerSecond;
     this.disk = disk;
-    this.cores = new SpareTime(loop);
+    this.budget = budget;
     this.sampledAt = loop.nanoTime();
   }
 
   /** Completes when the bytes just moved are paid for at the full rate. */
   CompletableFuture<Done> pay(long bytes, Urgency urgency) {
-    double share = Math.max(urgency.leastShare(), Math.min(cores.share(), shareOfDisk()));
+    double share =
+        Math.max(urgency.leastShare(), Math.min(budget.claim(Background.REPAIR), shareOfDisk()));
     if (share < 1) {
       long nanos = (long) (bytes * nanosPerByte / share);
-      long rest = Math.min(LONGEST_REST_NANOS, restLeft(urgency).toNanos() + nanos);
+      long rest =
+          Math.min(Background.REPAIR.longestRest.toNanos(), restLeft(urgency).toNanos() + nanos);
       restsUntil.put(urgency, loop.nanoTime() + rest);
     }
     return throttle.pay(bytes);

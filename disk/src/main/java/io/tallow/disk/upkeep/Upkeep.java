@@ -16,8 +16,11 @@ import io.tallow.wire.DiskDuties.RegionDuty;
 import io.tallow.wire.DiskRequest.CompareFolders;
 import io.tallow.wire.DiskRequest.Listings;
 import io.tallow.wire.Done;
+import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionDuties;
+import io.tallow.wire.fair.Background;
+import io.tallow.wire.fair.BackgroundBudget;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
@@ -49,6 +52,7 @@ public final class Upkeep {
   private final WriterGate gate;
   private final ObjectFolders folders;
   private final StampFile stamp;
+  private final BackgroundBudget budget;
   private final Scrubber scrubber;
   private final LogRepair logRepair;
   private final ObjectRepair objectRepair;
@@ -92,7 +96,8 @@ public final class Upkeep {
     this.stamp = stamp;
     this.scrubber = new Scrubber(loop, environment.volume(), logs, folders, settings);
     HedgedReads reads = new HedgedReads(loop, environment.network());
-    RepairPace pace = new RepairPace(loop, settings.repairBytesPerSecond(), condition);
+    budget = new BackgroundBudget(loop);
+    RepairPace pace = new RepairPace(loop, settings.repairBytesPerSecond(), condition, budget);
     this.logRepair = new LogRepair(loop, self, logs, reads, pace);
     this.objectRepair = new ObjectRepair(environment, self, folders, pacts, reads, pace);
   }
@@ -101,6 +106,10 @@ public final class Upkeep {
     tendLogs();
     tendObjects();
     scrubber.start();
+  }
+
+  public Metric shareForRepair() {
+    return budget.metric(Background.REPAIR);
   }
 
   public LogRepair logRepair() {

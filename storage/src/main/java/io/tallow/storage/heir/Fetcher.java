@@ -8,7 +8,8 @@ import io.tallow.model.ObjectPart;
 import io.tallow.wire.Briefing;
 import io.tallow.wire.Done;
 import io.tallow.wire.LogSpan;
-import io.tallow.wire.fair.SpareTime;
+import io.tallow.wire.fair.Background;
+import io.tallow.wire.fair.BackgroundBudget;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.Arrays;
@@ -33,16 +34,17 @@ final class Fetcher {
   private final ObjectStore objects;
   private final SharedLog log;
   private final Allowance memory;
-  private final SpareTime spareTime;
+  private final BackgroundBudget budget;
   private final Set<Inheritance> waiting = new LinkedHashSet<>();
   private boolean isRunning;
 
-  Fetcher(Loop loop, ObjectStore objects, SharedLog log, Allowance memory) {
+  Fetcher(
+      Loop loop, ObjectStore objects, SharedLog log, Allowance memory, BackgroundBudget budget) {
     this.log = log;
     this.loop = loop;
     this.objects = objects;
     this.memory = memory;
-    spareTime = new SpareTime(loop);
+    this.budget = budget;
   }
 
   /** Queues it. What fails, or finds no room, waits for the next briefing. */
@@ -68,7 +70,10 @@ final class Fetcher {
               .toList();
       CompletableFuture.allOf(
               next.stream().map(this::takeStep).toArray(CompletableFuture<?>[]::new))
-          .thenRun(() -> loop.schedule(PAUSE.plus(spareTime.restAfter(began)), this::takeTurn));
+          .thenRun(() -> {
+            Duration rest = budget.restAfter(Background.HEIR, loop.nanoTime() - began);
+            loop.schedule(PAUSE.plus(rest), this::takeTurn);
+          });
     }
   }
 

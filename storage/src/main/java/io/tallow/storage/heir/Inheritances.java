@@ -8,6 +8,7 @@ import io.tallow.wire.LogSpan;
 import io.tallow.wire.Metric;
 import io.tallow.wire.StorageRequest.Brief;
 import io.tallow.wire.StorageRequest.Briefed;
+import io.tallow.wire.fair.BackgroundBudget;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,11 +37,16 @@ public final class Inheritances {
   private final SequencedMap<Long, Inheritance> byRegion = new LinkedHashMap<>();
 
   /** Takes how many bytes the node can spare at any moment. */
-  public Inheritances(Loop loop, ObjectStore objects, SharedLog log, LongSupplier spareBytes) {
+  public Inheritances(
+      Loop loop,
+      ObjectStore objects,
+      SharedLog log,
+      BackgroundBudget budget,
+      LongSupplier spareBytes) {
     this.log = log;
     this.loop = loop;
     memory = new Allowance(spareBytes);
-    fetcher = new Fetcher(loop, objects, log, memory);
+    fetcher = new Fetcher(loop, objects, log, memory, budget);
   }
 
   public void start() {

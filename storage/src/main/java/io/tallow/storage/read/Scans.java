@@ -29,7 +29,6 @@ import io.tallow.wire.StorageRequest.Scan;
 import io.tallow.wire.StorageRequest.Scanned;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedLoop;
-import io.tallow.wire.fair.SpareTime;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,7 +49,6 @@ public final class Scans {
   private final Regions regions;
   private final VersionCheck versions;
   private final SharedLoop loop;
-  private final LargeScanPacer pacer;
   private int running;
 
   public Scans(Services services, LogWriter log, Regions regions, VersionCheck versions) {
@@ -59,23 +57,14 @@ public final class Scans {
     this.regions = regions;
     this.versions = versions;
     this.loop = new SharedLoop(services.loop());
-    SpareTime spare = new SpareTime(services.loop());
-    this.pacer =
-        new LargeScanPacer(
-            services.loop(), services.workers(), () -> LargeScanPacer.shareAt(spare.crowding()));
   }
 
   /** Cancelling the future stops the scan. */
   public CompletableFuture<Scanned> scan(Scan request) {
     if (!request.plan().readsEverySeries()) {
-      giveWay();
+      services.background().noteLiveRequest();
     }
     return new Run(request).start();
-  }
-
-  /** Notes a live request, to which large scans leave the cores that it needs. */
-  public void giveWay() {
-    pacer.noteLiveRequest();
   }
 
   /** Counts the scans that still hold anything, also those that are already answered. */
@@ -288,7 +277,9 @@ public final class Scans {
       boolean isWide =
           request.plan().readsEverySeries()
               && !services.engine().mayKeepTotals(plan, services.clock().wallNanos());
-      Executor workers = pacer.of(job, isWide);
+      Executor workers =
+          new ScanTurns(
+              services.loop(), services.workers().of(job), services.background(), job, isWide);
       // A small scan is quickest on the loop, as long as the loop has time for it.
       rows =
           loop.isInDemand()

@@ -5,6 +5,7 @@ import io.tallow.disk.SharedLog;
 import io.tallow.engine.Engine;
 import io.tallow.storage.config.StorageConfig;
 import io.tallow.storage.heir.Inheritances;
+import io.tallow.wire.fair.BackgroundBudget;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.node.ConfirmedClock;
 import io.tallow.wire.node.CoordinatorClient;
@@ -21,6 +22,7 @@ public record Services(
     ObjectStore objects,
     Engine engine,
     SharedWorkers workers,
+    BackgroundBudget background,
     ReplayMemory replays,
     Inheritances inheritances,
     ConfirmedClock clock) {}

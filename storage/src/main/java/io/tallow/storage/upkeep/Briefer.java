@@ -9,7 +9,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest.Brief;
 import io.tallow.wire.StorageRequest.RegionState;
-import io.tallow.wire.fair.SpareTime;
+import io.tallow.wire.fair.Background;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +34,6 @@ public final class Briefer {
   private final Services services;
   private final Regions regions;
   private final Supplier<List<Segment>> ownLog;
-  private final SpareTime spareTime;
   private final Map<Region, HeirProgress> bequests = new HashMap<>();
   private final Map<Address, Heir> heirs = new LinkedHashMap<>();
   private Loop.Timer nextTick;
@@ -53,7 +52,6 @@ public final class Briefer {
     this.services = services;
     this.regions = regions;
     this.ownLog = ownLog;
-    spareTime = new SpareTime(services.loop());
     regions.tell(this::changed);
     nextTick = services.loop().scheduleOnTick(TICK, this::tick);
   }
@@ -139,7 +137,8 @@ public final class Briefer {
 
   /** An idle host begins half of its regions in a tick, and a full one a hundredth. */
   private boolean mayBegin() {
-    return firstBriefings++ < spareTime.share() * regions.all().size() / 2;
+    return firstBriefings++
+        < services.background().claim(Background.HEIR) * regions.all().size() / 2;
   }
 
   private CompletableFuture<Boolean> send(Address heir, List<HeirProgress> due, boolean urgent) {

@@ -4,7 +4,7 @@ import io.tallow.model.Rollup;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.StorageRequest.RegionState;
-import io.tallow.wire.fair.SpareTime;
+import io.tallow.wire.fair.Background;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,13 +16,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
- * Compacts one region at a time, and only beside no flush, which writes may be waiting for. A
- * region is looked at soon after it has changed, and then ever more seldom while nothing is due. A
- * slow {@link RollupStep} goes on beside the others, and holds up only its own database's views.
+ * Compacts one region at a time, as the node's budget allows. It does not wait for a gap between
+ * flushes, since a node with many regions has none. A region is looked at soon after it has
+ * changed, and then ever more seldom while nothing is due. A slow {@link RollupStep} goes on beside
+ * the others, and holds up only its own database's views.
  */
 final class Compactor {
   private static final int FLUSH_AGES_PER_LOOK = 3;
@@ -38,9 +38,10 @@ final class Compactor {
   /** About the most processor time that a byte of output takes. The rest of the time is waiting. */
   private static final long NANOS_PER_BYTE = 200;
 
+  /** About what the messages and syncs of the smallest compaction take, on all nodes together. */
+  private static final long NANOS_PER_COMMIT = 1_000_000;
+
   private final Services services;
-  private final SpareTime spareTime;
-  private final BooleanSupplier mayStart;
   private final Function<Region, Rewriter> rewriters;
   private final Map<Region, Look> looks = new HashMap<>();
   private final Map<Region, Long> retentionChangedAt = new HashMap<>();
@@ -49,6 +50,7 @@ final class Compactor {
   private final Set<Long> databasesInSlowSteps = new HashSet<>();
   private long lookCount;
   private boolean isRunning;
+  private boolean isStopped;
 
   private record Look(Region region, long due, long restNanos, long number, Retention retention) {}
 
@@ -62,11 +64,13 @@ final class Compactor {
     }
   }
 
-  Compactor(Services services, BooleanSupplier mayStart, Function<Region, Rewriter> rewriters) {
+  Compactor(Services services, Function<Region, Rewriter> rewriters) {
     this.services = services;
-    spareTime = new SpareTime(services.loop());
-    this.mayStart = mayStart;
     this.rewriters = rewriters;
+  }
+
+  void stop() {
+    isStopped = true;
   }
 
   /** Has a region looked at soon. Returns true if it was not known yet. */
@@ -124,7 +128,7 @@ final class Compactor {
   }
 
   void startNext() {
-    for (int done = 0; !isRunning && mayStart.getAsBoolean() && isOneDue(); done++) {
+    for (int done = 0; !isRunning && !isStopped && isOneDue(); done++) {
       if (done == LOOKS_AT_ONCE) {
         isRunning = true;
         goOnAfter(PAUSE);
@@ -174,8 +178,9 @@ final class Compactor {
           return;
         }
         long bytes = region.folder().writtenBytes() - bytesBefore;
-        long computed = Math.min(services.loop().nanoTime() - began, bytes * NANOS_PER_BYTE);
-        goOnAfter(PAUSE.plus(spareTime.restAfterComputing(computed)));
+        long computed =
+            Math.min(services.loop().nanoTime() - began, NANOS_PER_COMMIT + bytes * NANOS_PER_BYTE);
+        goOnAfter(PAUSE.plus(services.background().restAfter(Background.COMPACTION, computed)));
       });
     }
   }

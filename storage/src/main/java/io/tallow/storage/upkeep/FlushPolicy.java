@@ -147,15 +147,9 @@ final class FlushPolicy {
     return first == null ? 0 : regions.logEnd().offset() - first.offset();
   }
 
-  /**
-   * The time between flushes. A node at its peak lets rows wait a little longer than usual. With
-   * idle cores, or for late flushes, it does half as many again as age calls for.
-   */
-  long gapNanos(Region flushed, int dirtyRegions, boolean hasIdleCores, boolean isLate) {
-    double flushes =
-        hasIdleCores
-            ? Math.max(LEAST_FLUSHES_PER_AGE, 1.5 * dirtyRegions)
-            : (isLate ? 1.5 : 0.9) * Math.max(1, dirtyRegions);
+  /** The time between flushes at full speed, which is half as many again as age calls for. */
+  long gapNanos(Region flushed, int dirtyRegions, boolean hasIdleCores) {
+    double flushes = Math.max(hasIdleCores ? LEAST_FLUSHES_PER_AGE : 1, 1.5 * dirtyRegions);
     return (long) (config.flushAge().toNanos() * shareOfAge(flushed) / flushes);
   }
 

@@ -5,6 +5,8 @@ import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.fair.Background;
+import io.tallow.wire.fair.BackgroundBudget;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -19,7 +21,6 @@ final class Flusher {
 
   private final Services services;
   private final FlushPolicy policy;
-  private final Pace pace;
   private final LogTrimmer trimmer;
   private final Regions regions;
   private final Function<Region, Rewriter> rewriters;
@@ -28,10 +29,11 @@ final class Flusher {
   /** As of the last survey, in the order of {@link Unflushed#rank}. */
   private final Deque<Unflushed> due = new ArrayDeque<>();
 
+  private long nextTurn;
+  private long restNanos;
   private int running;
   private int eventsSinceSurvey;
   private boolean isWaking;
-  private boolean lastFailed;
   private boolean stopped;
 
   private final class Unflushed {
@@ -77,25 +79,19 @@ final class Flusher {
   Flusher(
       Services services,
       FlushPolicy policy,
-      Pace pace,
       LogTrimmer trimmer,
       Regions regions,
       Function<Region, Rewriter> rewriters) {
     this.services = services;
     this.policy = policy;
-    this.pace = pace;
     this.trimmer = trimmer;
     this.regions = regions;
     this.rewriters = rewriters;
+    nextTurn = services.loop().nanoTime();
   }
 
   void stop() {
     stopped = true;
-  }
-
-  /** Flushes that fail may lack the very space that a compaction would free. */
-  boolean leavesRoomForCompaction() {
-    return (running == 0 || lastFailed) && !stopped;
   }
 
   /** Must be told of every region that takes rows, since the log is trimmed by these alone. */
@@ -172,15 +168,25 @@ final class Flusher {
     }
   }
 
+  /**
+   * Spreads out the flushes that no write waits for, since regions that opened together fall due
+   * together. A late one does not wait for the budget, or the log would grow without end.
+   */
   private boolean takeTurn(Unflushed next, long now) {
     boolean isLate = policy.isLate(next.region, now - next.since);
-    long gap = policy.gapNanos(next.region, watched.size(), pace.hasIdleCores(), isLate);
-    return pace.takeTurn(gap, isLate);
+    long overdue = now - nextTurn - (isLate ? 0 : restNanos);
+    if (overdue < 0) {
+      return false;
+    }
+    BackgroundBudget budget = services.background();
+    long gap = policy.gapNanos(next.region, watched.size(), budget.hasIdleCores());
+    nextTurn = now - Math.min(overdue, Housekeeper.PERIOD.toNanos()) + gap;
+    restNanos = budget.restAfter(Background.FLUSH, gap).toNanos();
+    return true;
   }
 
   private void ended(Unflushed flushed, long began, boolean committed) {
     running--;
-    lastFailed = !committed;
     if (committed) {
       flushed.since = began;
     } else {

@@ -26,7 +26,6 @@ public final class Housekeeper {
   private final Regions regions;
   private final Map<Region, Rewriter> rewriters = new HashMap<>();
   private final FlushPolicy policy;
-  private final Pace pace;
   private final Flusher flusher;
   private final Compactor compactor;
   private final Warmer warmer;
@@ -39,21 +38,11 @@ public final class Housekeeper {
     this.lease = lease;
     this.regions = regions;
     policy = new FlushPolicy(services, regions, pressure);
-    pace = new Pace(services.loop());
     flusher =
         new Flusher(
-            services,
-            policy,
-            pace,
-            new LogTrimmer(services, lease, pressure),
-            regions,
-            this::rewriterOf);
-    compactor =
-        new Compactor(
-            services,
-            () -> !pace.isResting() && flusher.leavesRoomForCompaction(),
-            this::rewriterOf);
-    warmer = new Warmer(services.loop());
+            services, policy, new LogTrimmer(services, lease, pressure), regions, this::rewriterOf);
+    compactor = new Compactor(services, this::rewriterOf);
+    warmer = new Warmer(services.loop(), services.background());
     stages = new AbandonedStages(services.loop(), this::rewriterOf);
     regions.tell(this::changed);
     regions.tell(new RegionMemory(services.engine())::changed);
@@ -63,6 +52,7 @@ public final class Housekeeper {
   public void stop() {
     nextRound.cancel();
     flusher.stop();
+    compactor.stop();
   }
 
   public boolean hasRoomFor(Region region) {
@@ -119,7 +109,6 @@ public final class Housekeeper {
 
   private void round() {
     nextRound = services.loop().scheduleOnTick(PERIOD, this::round);
-    pace.beginRound();
     policy.reclaimFlushedRows();
     flusher.survey();
     compactor.startNext();

@@ -2,7 +2,8 @@ package io.tallow.storage.upkeep;
 
 import io.tallow.storage.region.Region;
 import io.tallow.wire.StorageRequest.RegionState;
-import io.tallow.wire.fair.SpareTime;
+import io.tallow.wire.fair.Background;
+import io.tallow.wire.fair.BackgroundBudget;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,15 +19,15 @@ final class Warmer {
   private static final Duration DELAY = Duration.ofSeconds(3);
 
   private final Loop loop;
-  private final SpareTime spareTime;
+  private final BackgroundBudget budget;
   private final Deque<Cold> waiting = new ArrayDeque<>();
   private boolean isRunning;
 
   private record Cold(Region region, long due) {}
 
-  Warmer(Loop loop) {
+  Warmer(Loop loop, BackgroundBudget budget) {
     this.loop = loop;
-    spareTime = new SpareTime(loop);
+    this.budget = budget;
   }
 
   void add(Region region) {
@@ -47,7 +48,10 @@ final class Warmer {
       isRunning = true;
       long began = loop.nanoTime();
       loaded.whenCompleteAsync(
-          (_, _) -> loop.schedule(spareTime.restAfter(began), this::goOn), loop);
+          (_, _) ->
+              loop.schedule(
+                  budget.restAfter(Background.WARMING, loop.nanoTime() - began), this::goOn),
+          loop);
     }
   }
 

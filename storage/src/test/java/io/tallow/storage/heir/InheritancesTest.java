@@ -10,6 +10,8 @@ import io.tallow.wire.Briefing;
 import io.tallow.wire.Done;
 import io.tallow.wire.Placement;
 import io.tallow.wire.StorageRequest.Brief;
+import io.tallow.wire.fair.BackgroundBudget;
+import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.List;
@@ -25,8 +27,9 @@ final class InheritancesTest implements ObjectStore {
   private final World world = new World(1);
   private long spareBytes = 1 << 20;
   private int reads;
+  private final Loop loop = world.machine("heir").boot().loop();
   private final Inheritances inheritances =
-      new Inheritances(world.machine("heir").boot().loop(), this, null, () -> spareBytes);
+      new Inheritances(loop, this, null, new BackgroundBudget(loop), () -> spareBytes);
 
   @Test
   void neighbouringPartsComeInOneReadAndOnlyOnce() {

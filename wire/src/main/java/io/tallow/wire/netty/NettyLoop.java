@@ -143,6 +143,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public CoreTimes workerTimes() {
+    return Pools.WORKER_TIMES.total();
+  }
+
+  @Override
   public Executor workers() {
     return Pools.WORKERS;
   }

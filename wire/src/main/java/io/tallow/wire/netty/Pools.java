@@ -8,17 +8,21 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 
 /** The threads that all loops of a process share. None exists until it is needed. */
 final class Pools {
   private static final int IDLE_SECONDS = 60;
 
+  static final LinuxCoreTimes WORKER_TIMES = new LinuxCoreTimes();
+
   /** One tenant gets a thread a core. The others need not wait for its turns to end. */
   static final Executor WORKERS =
-      queueing("worker", 2 * Runtime.getRuntime().availableProcessors());
+      queueing(
+          WORKER_TIMES.counting(named("worker")), 2 * Runtime.getRuntime().availableProcessors());
 
-  private static final Executor OVERFLOW = queueing("blocking-overflow", 8);
+  private static final Executor OVERFLOW = queueing(named("blocking-overflow"), 8);
 
   /** Reuses the thread that was busy last, so that a few threads serve a steady load. */
   static final Executor BLOCKING =
@@ -28,7 +32,7 @@ final class Pools {
           IDLE_SECONDS,
           SECONDS,
           new SynchronousQueue<>(),
-          new DefaultThreadFactory("blocking", true),
+          named("blocking"),
           (task, _) -> OVERFLOW.execute(task));
 
   private static final int THREADS_FOR_A_PLACE = 16;
@@ -37,18 +41,17 @@ final class Pools {
   private Pools() {}
 
   static Executor of(String place) {
-    return BY_PLACE.computeIfAbsent(place, _ -> queueing("outside", THREADS_FOR_A_PLACE));
+    return BY_PLACE.computeIfAbsent(place, _ -> queueing(named("outside"), THREADS_FOR_A_PLACE));
   }
 
-  private static Executor queueing(String name, int threads) {
+  private static ThreadFactory named(String name) {
+    return new DefaultThreadFactory(name, true);
+  }
+
+  private static Executor queueing(ThreadFactory factory, int threads) {
     var pool =
         new ThreadPoolExecutor(
-            threads,
-            threads,
-            IDLE_SECONDS,
-            SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(name, true));
+            threads, threads, IDLE_SECONDS, SECONDS, new LinkedBlockingQueue<>(), factory);
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

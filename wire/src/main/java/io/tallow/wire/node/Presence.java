@@ -6,6 +6,7 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
+import io.tallow.wire.runtime.CoreGauge;
 import io.tallow.wire.runtime.CoreTimes;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -28,15 +29,14 @@ public final class Presence {
   private boolean probed;
 
   private Probe.Cores cores = Probe.Cores.UNKNOWN;
-  private CoreTimes coreTimes = CoreTimes.UNKNOWN;
-  private long coresReadAt;
+  private final CoreGauge gauge;
   private LongSummaryStatistics lags = new LongSummaryStatistics();
 
   public Presence(Loop loop, CoordinatorClient coordinator, Supplier<Probe.Reply> state) {
     this.loop = loop;
     this.coordinator = coordinator;
     this.state = state;
-    coresReadAt = loop.nanoTime();
+    gauge = new CoreGauge(loop, loop::coreTimes, CHECK_PERIOD);
   }
 
   /** Registers a disk node or a gateway. A storage node acquires a lease instead. */
@@ -101,24 +101,20 @@ public final class Presence {
 
   private Probe.Cores cores(long dueAt) {
     lags.accept(loop.nanoTime() - dueAt);
-    long elapsed = loop.nanoTime() - coresReadAt;
-    if (elapsed >= CHECK_PERIOD.toNanos()) {
-      CoreTimes total = loop.coreTimes();
-      CoreTimes spent = total.since(coreTimes);
-      coreTimes = total;
-      coresReadAt += elapsed;
+    if (gauge.renew()) {
+      CoreTimes spent = gauge.lately();
       cores =
           new Probe.Cores(
-              percent(spent.ranNanos(), elapsed),
-              percent(spent.waitedNanos(), elapsed),
-              percent(spent.usedNanos(), elapsed),
+              percent(spent.ranNanos()),
+              percent(spent.waitedNanos()),
+              percent(spent.usedNanos()),
               (int) (lags.getAverage() / 1e6));
       lags = new LongSummaryStatistics();
     }
     return cores;
   }
 
-  private static int percent(long part, long whole) {
-    return Math.clamp(Math.round(100.0 * part / whole), 0, 100);
+  private int percent(long nanos) {
+    return Math.clamp(Math.round(100 * gauge.shareOf(nanos)), 0, 100);
   }
 }

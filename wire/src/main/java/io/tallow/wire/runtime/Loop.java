@@ -47,6 +47,11 @@ public interface Loop extends Executor {
     return CoreTimes.UNKNOWN;
   }
 
+  /** The same for all {@link #workers} together, without the process's time. */
+  default CoreTimes workerTimes() {
+    return CoreTimes.UNKNOWN;
+  }
+
   /** Returns threads, about two per core, for heavy work that does not block. */
   Executor workers();
 

@@ -169,6 +169,13 @@ final class SimulatedProcess implements Loop, Network {
   }
 
   @Override
+  public CoreTimes workerTimes() {
+    return workers == null
+        ? CoreTimes.UNKNOWN
+        : new CoreTimes(workers.ranNanos, workers.waitedNanos, 0);
+  }
+
+  @Override
   public Executor workers() {
     return task -> {
       machine.handOvers++;

@@ -55,7 +55,8 @@ public final class Balancer {
   private final LoopShare chores;
   private final ClusterState state;
   private final Fitness fitness;
-  private final RebalanceBudget cures;
+  private final MoveBudget cures;
+  private final PlannedMoves planned;
   private final LoadSurvey survey;
 
   private final Map<Long, Long> restingUntil = new HashMap<>();
@@ -65,12 +66,18 @@ public final class Balancer {
   private boolean splitLastRound;
 
   public Balancer(
-      Term term, LoopShare chores, ClusterState state, Fitness fitness, RebalanceBudget cures) {
+      Term term,
+      LoopShare chores,
+      ClusterState state,
+      Fitness fitness,
+      MoveBudget cures,
+      PlannedMoves planned) {
     this.term = term;
     this.chores = chores;
     this.state = state;
     this.fitness = fitness;
     this.cures = cures;
+    this.planned = planned;
     survey = new LoadSurvey(term, state);
   }
 
@@ -103,7 +110,7 @@ public final class Balancer {
     int regions = state.regions().countOwned();
     boolean growing = regions > GROWTH * regionsLastRound;
     regionsLastRound = regions;
-    if (growing || cures.isBusy()) {
+    if (growing || planned.isBusy()) {
       return;
     }
     // So would moves among the survivors of a host that is only restarting, unless one of them has
@@ -118,7 +125,7 @@ public final class Balancer {
     if (due.isEmpty() || splitLastRound) {
       move(leases, usualRate);
     }
-    splitLastRound = !due.isEmpty() && !cures.isBusy();
+    splitLastRound = !due.isEmpty() && !planned.isBusy();
     if (splitLastRound) {
       due.forEach(region -> begin(region.id(), region.lease(), SplitRegion.of(region.id())));
     }
@@ -131,7 +138,7 @@ public final class Balancer {
   private List<Region> dueForSplit(List<Lease> leases, double usualRate) {
     double hot = leases.size() == 1 ? Double.MAX_VALUE : Math.max(HOT_RATE, usualRate);
     return leases.stream()
-        .filter(lease -> cures.admits(lease.id()))
+        .filter(lease -> cures.admits(Cure.SPLIT, lease.id()))
         .filter(l ->
             survey.of(l).highestWriteRate() > hot || survey.of(l).mostStoredBytes() > LARGE_BYTES)
         .flatMap(lease -> state.regions().ownedBy(lease.id()).stream())
@@ -160,7 +167,7 @@ public final class Balancer {
   }
 
   private int mostMoves() {
-    return Math.min(MOVES_A_ROUND, cures.free());
+    return Math.min(MOVES_A_ROUND, cures.free(Cure.BALANCE));
   }
 
   private void move(List<Lease> leases, double usualRate) {
@@ -184,7 +191,7 @@ public final class Balancer {
   private void start(List<Move> moves) {
     for (Move move : moves) {
       rest(move.regionId());
-      cures.gradualMoves.add(state.regions().get(move.regionId()), move.target());
+      planned.add(state.regions().get(move.regionId()), move.target());
     }
   }
 
@@ -200,13 +207,14 @@ public final class Balancer {
   private Carrier byWork(Lease lease, double load, double bound) {
     double rate = survey.of(lease).rate();
     boolean gives = load > Fitness.SATURATED && rate > 0 && !cures.hasJustGiven(lease.id());
-    boolean receives = cures.admits(lease.id()) && load < bound;
+    boolean receives = cures.admits(Cure.BALANCE, lease.id()) && load < bound;
     return carrier(lease, gives, receives, load, region -> load * survey.rate(region) / rate);
   }
 
   private Carrier byCount(Lease lease, boolean mayGive, double load) {
     int regions = state.regions().countOwnedBy(lease.id());
-    return carrier(lease, mayGive, cures.admits(lease.id()) && load < ROOMY, regions, _ -> 1);
+    return carrier(
+        lease, mayGive, cures.admits(Cure.BALANCE, lease.id()) && load < ROOMY, regions, _ -> 1);
   }
 
   private Carrier carrier(
@@ -231,7 +239,7 @@ public final class Balancer {
   }
 
   private boolean isMovable(Region region) {
-    return isSettled(region) && !cures.includes(region) && !restingUntil.containsKey(region.id());
+    return isSettled(region) && !planned.includes(region) && !restingUntil.containsKey(region.id());
   }
 
   static boolean isSettled(Region region) {
@@ -240,6 +248,6 @@ public final class Balancer {
 
   private void begin(long regionId, long target, Submission<Task> submission) {
     rest(regionId);
-    cures.start(regionId, target, submission);
+    cures.start(Cure.SPLIT, regionId, target, submission);
   }
 }

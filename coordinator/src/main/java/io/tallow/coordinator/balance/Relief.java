@@ -21,7 +21,7 @@ import java.util.function.Function;
 
 /**
  * Moves regions that would be better off elsewhere, the most urgent first, as far as the {@link
- * RebalanceBudget} allow. These are planned moves, which fail no request.
+ * MoveBudget} allows. These are planned moves, which fail no request.
  */
 public final class Relief {
   private static final long FIRST_DEADLINE_NANOS = Duration.ofSeconds(15).toNanos();
@@ -36,13 +36,15 @@ public final class Relief {
   private final ClusterState state;
   private final Liveness liveness;
   private final Fitness fitness;
-  private final RebalanceBudget cures;
+  private final MoveBudget cures;
+  private final PlannedMoves planned;
   private Map<Long, Opening> openings = new HashMap<>();
 
-  public Relief(Term term, Context context, RebalanceBudget cures) {
+  public Relief(Term term, Context context, MoveBudget cures, PlannedMoves planned) {
     this.term = term;
     this.context = context;
     this.cures = cures;
+    this.planned = planned;
     state = context.state();
     liveness = context.liveness();
     fitness = context.fitness();
@@ -61,7 +63,7 @@ public final class Relief {
     if (context.config().autoBalance()) {
       state.regions().homes().forEach(this::handBack);
     }
-    cures.gradualMoves.advance();
+    planned.advance();
   }
 
   /**
@@ -91,13 +93,13 @@ public final class Relief {
 
   private void relieve(Lease lease) {
     List<Region> regions = state.regions().ownedBy(lease.id());
-    long moving = regions.stream().filter(cures::includes).count();
+    long moving = regions.stream().filter(planned::includes).count();
     HealthState verdict = liveness.finding(lease.node().name()).verdict();
     long atOnce = verdict == HealthState.SLOW ? regions.size() : MOVES_AT_ONCE_WITHOUT_HASTE;
     for (Region region : byGroup(regions)) {
       if (moving < atOnce
           && !region.hidden()
-          && !cures.includes(region)
+          && !planned.includes(region)
           && move(region, MoveRegion::evacuating)) {
         moving++;
       }
@@ -108,27 +110,27 @@ public final class Relief {
   private void handBack(String name) {
     Node node = state.findNode(name);
     Lease home = node == null ? null : state.leases().findLive(node.lease());
-    if (home == null || !cures.admits(home.id())) {
+    if (home == null || !cures.admits(Cure.BALANCE, home.id())) {
       return;
     }
     int room = state.roomOf(home);
     for (Region region : byGroup(state.regions().awayFrom(name))) {
-      if (cures.includes(region)) {
+      if (planned.includes(region)) {
         room--;
       } else if (room > 0 && Balancer.isSettled(region)) {
         room--;
-        cures.gradualMoves.addReturn(region, home.id());
+        planned.addReturn(region, home.id());
       }
     }
   }
 
   /** Returns false if the region's next owner would not be better off, or the budget is spent. */
   private boolean move(Region region, Function<Region, Submission<Task>> how) {
-    Long target = cures.free() == 0 ? null : MoveRegion.nextOwner(context, region);
-    if (target == null || !cures.admits(target)) {
+    Long target = cures.free(Cure.RESCUE) == 0 ? null : MoveRegion.nextOwner(context, region);
+    if (target == null || !cures.admits(Cure.RESCUE, target)) {
       return false;
     }
-    cures.start(region.id(), target, how.apply(region));
+    cures.start(Cure.RESCUE, region.id(), target, how.apply(region));
     return true;
   }
 

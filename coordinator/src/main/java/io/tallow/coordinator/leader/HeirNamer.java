@@ -1,6 +1,7 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.coordinator.balance.RebalanceBudget;
+import io.tallow.coordinator.balance.Cure;
+import io.tallow.coordinator.balance.MoveBudget;
 import io.tallow.coordinator.balance.RoundRobin;
 import io.tallow.coordinator.placement.HeirChooser;
 import io.tallow.coordinator.state.Change;
@@ -39,7 +40,7 @@ final class HeirNamer {
 
   private final Workspace workspace;
   private final ClusterState state;
-  private final RebalanceBudget cures;
+  private final MoveBudget cures;
   private final RoundRobin reviews = new RoundRobin(REVIEWED_A_ROUND);
   private int rounds;
 
@@ -54,7 +55,7 @@ final class HeirNamer {
    */
   private boolean reviewing;
 
-  HeirNamer(Workspace workspace, RebalanceBudget cures) {
+  HeirNamer(Workspace workspace, MoveBudget cures) {
     this.cures = cures;
     this.workspace = workspace;
     state = workspace.state();
@@ -82,14 +83,14 @@ final class HeirNamer {
             .distinct()
             .toList();
     boolean review = ++rounds % ROUNDS_BETWEEN_REVIEWS == 0 || reviewing || reviews.isMidway();
-    if (cures.free() == 0 || (unfit.isEmpty() && !review)) {
+    if (cures.free(Cure.HEIR) == 0 || (unfit.isEmpty() && !review)) {
       return;
     }
     reviewing = false;
     var chooser =
         new HeirChooser(
             workspace.context().domains(),
-            lease -> cures.admits(lease.id()),
+            lease -> cures.admits(Cure.HEIR, lease.id()),
             workspace.term().random());
     if (chooser.hasChoice()) {
       Stream<Region> heirless = unfit.stream().flatMap(state.regions()::streamLeftTo);
@@ -154,7 +155,7 @@ final class HeirNamer {
     Map<Long, Double> placesByHeir = new HashMap<>();
     regions
         .filter(this::isSettled)
-        .takeWhile(region -> (places[0] += placesFor(region.lease())) <= cures.free())
+        .takeWhile(region -> (places[0] += placesFor(region.lease())) <= cures.free(Cure.HEIR))
         .limit(MOST_IN_A_ROUND)
         .forEach(
             region -> byOwner.computeIfAbsent(region.lease(), _ -> new ArrayList<>()).add(region));
@@ -168,7 +169,7 @@ final class HeirNamer {
                   && !chooser.fits(state.leases().get(owner), state.leases().get(region.heir()));
           if (placesByHeir.merge(heir, placesFor(owner), Double::sum) >= 1) {
             placesByHeir.merge(heir, -1.0, Double::sum);
-            cures.take(heir);
+            cures.take(Cure.HEIR, heir);
           }
           workspace.change(new Change.HeirNamed(region.id(), heir));
         }

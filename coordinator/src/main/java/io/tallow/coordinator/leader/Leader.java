@@ -2,7 +2,8 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.balance.Balancer;
-import io.tallow.coordinator.balance.RebalanceBudget;
+import io.tallow.coordinator.balance.MoveBudget;
+import io.tallow.coordinator.balance.PlannedMoves;
 import io.tallow.coordinator.balance.Relief;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One term's leader: puts its parts together, and hands each request to the right one. */
@@ -48,7 +50,8 @@ public final class Leader {
   private final LockManager locks;
   private final Reporter reporter;
   private final PlacementKeeper placement;
-  private final RebalanceBudget cures;
+  private final MoveBudget cures;
+  private final PlannedMoves planned;
   private final Balancer balancer;
   private final AdminRequests admin;
   private boolean started;
@@ -110,10 +113,12 @@ public final class Leader {
     reporter = new Reporter(workspace, consensus);
     placement = new PlacementKeeper(workspace, consensus);
     cures =
-        new RebalanceBudget(
+        new MoveBudget(
             term, workspace.state(), workspace.fitness(), workspace.ledger(), workspace.executor());
+    planned = new PlannedMoves(term, workspace.state(), workspace.fitness(), cures);
     balancer =
-        new Balancer(term, workspace.chores(), workspace.state(), workspace.fitness(), cures);
+        new Balancer(
+            term, workspace.chores(), workspace.state(), workspace.fitness(), cures, planned);
     workspace.context().takeSizesFrom(balancer.sizes());
     admin = new AdminRequests(workspace, reporter, balancer, membership, locks, tickets);
   }
@@ -146,7 +151,7 @@ public final class Leader {
     earlierReleases.start();
     succession.start();
     reconciler.start();
-    new Relief(term, workspace.context(), cures).start();
+    new Relief(term, workspace.context(), cures, planned).start();
     new HeirNamer(workspace, cures).start();
     new DroppedTableKeeper(workspace).start(new RowsForBackups(workspace)::advance);
     new FullDisks(workspace).start();
@@ -164,7 +169,8 @@ public final class Leader {
   }
 
   public List<Metric> metrics() {
-    return ClusterMetrics.of(workspace, reporter, fatalRewrites.held());
+    List<Metric> ofCluster = ClusterMetrics.of(workspace, reporter, fatalRewrites.held());
+    return Stream.concat(ofCluster.stream(), cures.metrics().stream()).toList();
   }
 
   public boolean hasStopped() {

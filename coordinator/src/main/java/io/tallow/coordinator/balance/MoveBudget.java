@@ -10,18 +10,26 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.procedure.Executor;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.Metric;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The one budget for the work that the leader starts unasked: moves, splits and the filling of new
  * heirs. Each adds load before it takes any away. So it may go only to a node that is at ease, and
  * the fewer of those there are, the less of it runs. Failovers need no budget.
+ *
+ * <p>A {@link Cure} takes one of the cluster's {@link Places}, and one on its target. A move that
+ * can wait also needs its {@linkplain #hasTurn turn} there.
  */
-public final class RebalanceBudget {
+public final class MoveBudget {
   private static final Duration SHORTEST_PERIOD = Duration.ofMillis(100);
   private static final int LEASES_A_PERIOD = 700;
 
@@ -41,15 +49,26 @@ public final class RebalanceBudget {
   /** A move that is stuck must not keep others from starting. */
   private static final long LONGEST_STAY_NANOS = Duration.ofSeconds(15).toNanos();
 
-  private record Cure(long procedure, long target, long since) {}
+  private static final long QUICK_OPENING_NANOS = Duration.ofMillis(150).toNanos();
+  private static final int AT_ONCE_ON_TIGHT_CORES = 8;
 
-  final GradualMoves gradualMoves;
+  private record UnderWay(Cure kind, long procedure, long target, long since) {}
+
+  /** The moves that a target has been given in turn. It is forgotten when they stop coming. */
+  private static final class Intake {
+    final Map<Long, Long> openingSince = new HashMap<>();
+    int moving;
+    int atOnce = 1;
+    boolean isWanted;
+  }
+
   private final Term term;
   private final ClusterState state;
   private final Fitness fitness;
   private final Ledger<Task> ledger;
   private final Executor<Task, Change> executor;
-  private final Map<Long, Cure> byRegion = new HashMap<>();
+  private final Map<Long, UnderWay> byRegion = new LinkedHashMap<>();
+  private final Map<Long, Intake> intakes = new HashMap<>();
 
   /** The free places of the leases that have been looked at since the last renewal. */
   private final Map<Long, Integer> freeOn = new HashMap<>();
@@ -57,9 +76,10 @@ public final class RebalanceBudget {
   private final Map<Long, Long> givenAt = new HashMap<>();
 
   private final Set<Long> opening = new HashSet<>();
-  private int free;
+  private Places places = new Places(0);
+  private long renewedAt;
 
-  public RebalanceBudget(
+  public MoveBudget(
       Term term,
       ClusterState state,
       Fitness fitness,
@@ -70,7 +90,6 @@ public final class RebalanceBudget {
     this.fitness = fitness;
     this.ledger = ledger;
     this.executor = executor;
-    gradualMoves = new GradualMoves(term, state, fitness, this);
   }
 
   /**
@@ -83,10 +102,14 @@ public final class RebalanceBudget {
 
   /** Takes stock. A node is not at ease while it opens regions that were not its cures. */
   void renew() {
-    byRegion.values().removeIf(cure -> ledger.find(cure.procedure()) == null);
+    long now = term.nanoTime();
+    intakes.values().removeIf(intake -> intake.moving == 0 && !intake.isWanted);
+    intakes.values().forEach(intake -> intake.isWanted = false);
+    byRegion.entrySet().removeIf(each -> !follow(each.getKey(), each.getValue()));
+    renewedAt = now;
     opening.clear();
     for (Region region : state.regions().opening()) {
-      if (!includes(region)) {
+      if (!isMoving(region)) {
         opening.add(region.lease());
       }
     }
@@ -96,31 +119,68 @@ public final class RebalanceBudget {
             .filter(lease -> freeOn(lease.id()) > 0)
             .limit(MOST_PLACES / PLACES_FOR_EACH_NODE_AT_EASE)
             .count();
-
-    free =
+    int total =
         atEase == 0 || fitness.isRecovering(AFTER_A_FAILOVER)
             ? 0
             : Math.clamp(PLACES_FOR_EACH_NODE_AT_EASE * atEase, FEWEST_PLACES, MOST_PLACES);
-    if (executor.backlog() > LARGEST_BACKLOG) {
-      free = Math.min(free, FEWEST_PLACES);
-    }
-    long now = term.nanoTime();
+    places =
+        new Places(executor.backlog() > LARGEST_BACKLOG ? Math.min(total, FEWEST_PLACES) : total);
     givenAt.values().removeIf(time -> now - time > LONGEST_STAY_NANOS);
-    for (Cure cure : byRegion.values()) {
+    for (UnderWay cure : byRegion.values()) {
       if (now - cure.since() < LONGEST_STAY_NANOS) {
-        take(cure.target());
+        take(cure.kind(), cure.target());
       }
     }
   }
 
+  /** Notes how long a move's target takes to open the region. Returns false once a cure is over. */
+  private boolean follow(long regionId, UnderWay cure) {
+    boolean goesOn = ledger.find(cure.procedure()) != null;
+    Intake intake = cure.kind() == Cure.BALANCE ? intakes.get(cure.target()) : null;
+    Region region = state.regions().find(regionId);
+    if (intake != null && !goesOn) {
+      Long since = intake.openingSince.remove(regionId);
+      boolean wasQuick = since == null || renewedAt - since < QUICK_OPENING_NANOS;
+      intake.atOnce =
+          wasQuick ? intake.atOnce + 1 : Math.ceilDiv(Math.min(intake.atOnce, intake.moving), 2);
+      intake.moving--;
+    } else if (intake != null && region != null && region.lease() == cure.target()) {
+      intake.openingSince.putIfAbsent(regionId, term.nanoTime());
+    }
+    return goesOn;
+  }
+
   /** How many more may start now, in the whole cluster. */
-  public int free() {
-    return fitness.isRecovering(AFTER_A_FAILOVER) ? 0 : Math.max(0, free);
+  public int free(Cure kind) {
+    return fitness.isRecovering(AFTER_A_FAILOVER) ? 0 : places.freeFor(kind);
   }
 
   /** Whether a cure that gives this lease work may start now. */
-  public boolean admits(long lease) {
-    return free > 0 && freeOn(lease) > 0;
+  public boolean admits(Cure kind, long lease) {
+    return places.freeFor(kind) > 0 && freeOn(lease) > 0;
+  }
+
+  /**
+   * Whether a move that can wait may start now. A region serves nothing while its new owner opens
+   * it, and regions that open together on a cold or busy node all take as long as the last. So a
+   * target begins with one move at a time. Each quick opening lets it take one more at once, and
+   * each slow one halves that number. Moves from a saturated owner do not wait for that.
+   */
+  boolean hasTurn(long owner, long target) {
+    Intake intake = intakeOf(target);
+    intake.isWanted = true;
+    return admits(Cure.BALANCE, target)
+        && !(fitness.areCoresTight() && byRegion.size() >= AT_ONCE_ON_TIGHT_CORES)
+        && (intake.moving < intake.atOnce || isSaturated(owner));
+  }
+
+  private Intake intakeOf(long target) {
+    return intakes.computeIfAbsent(target, _ -> new Intake());
+  }
+
+  private boolean isSaturated(long leaseId) {
+    Lease lease = state.leases().findLive(leaseId);
+    return lease != null && fitness.load(lease.node().name()) > Fitness.SATURATED;
   }
 
   private int freeOn(long lease) {
@@ -137,15 +197,19 @@ public final class RebalanceBudget {
   }
 
   /** Takes a place on a lease until the next renewal. */
-  public void take(long lease) {
-    free--;
+  public void take(Cure kind, long lease) {
+    places.take(kind);
     freeOn.put(lease, freeOn(lease) - 1);
   }
 
   /** Starts a procedure, which keeps its place on the target until it ends. */
-  void start(long regionId, long target, Submission<Task> submission) {
-    byRegion.put(regionId, new Cure(executor.submit(submission), target, term.nanoTime()));
-    take(target);
+  void start(Cure kind, long regionId, long target, Submission<Task> submission) {
+    byRegion.put(
+        regionId, new UnderWay(kind, executor.submit(submission), target, term.nanoTime()));
+    take(kind, target);
+    if (kind == Cure.BALANCE) {
+      intakeOf(target).moving++;
+    }
     givenAt.put(target, term.nanoTime());
   }
 
@@ -154,23 +218,24 @@ public final class RebalanceBudget {
     return givenAt.containsKey(lease);
   }
 
-  /** Whether work on the region is under way or planned. */
-  boolean includes(Region region) {
-    return isMoving(region) || gradualMoves.includes(region);
-  }
-
   boolean isMoving(Region region) {
     return byRegion.containsKey(region.id());
   }
 
-  int underWay() {
-    return byRegion.size();
+  /** Whether any cure is under way and not stuck. */
+  boolean isBusy() {
+    return byRegion.values().stream()
+        .anyMatch(cure -> term.nanoTime() - cure.since() < LONGEST_STAY_NANOS);
   }
 
-  /** Whether any work is planned, or is under way and not stuck. */
-  boolean isBusy() {
-    return !gradualMoves.isEmpty()
-        || byRegion.values().stream()
-            .anyMatch(cure -> term.nanoTime() - cure.since() < LONGEST_STAY_NANOS);
+  public List<Metric> metrics() {
+    return Stream.of(Cure.values())
+        .map(kind ->
+            new Metric(
+                "tallow_move_budget_free",
+                "How many more moves, splits or new heirs of a kind may start now",
+                Map.of("work", kind.name().toLowerCase(Locale.ROOT)),
+                free(kind)))
+        .toList();
   }
 }

@@ -10,30 +10,18 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 
-/**
- * Starts the moves that can wait, at a pace that each target keeps up with.
- *
- * <p>A region serves nothing while its new owner opens it, and regions that open together on a cold
- * or busy node all take as long as the last. So a target begins with one move at a time. Each quick
- * opening lets it take one more at once, and each slow one halves that number. Moves from a
- * saturated owner cannot wait, and only the budget limits them.
- */
-final class GradualMoves {
-  private static final long QUICK_OPENING_NANOS = Duration.ofMillis(150).toNanos();
-
+/** The moves that can wait, until the {@link MoveBudget} gives each its turn. */
+public final class PlannedMoves {
   /** If a target has taken nothing for this long, the reasons for its moves may have gone. */
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private static final int AT_ONCE_ON_TIGHT_CORES = 8;
   private static final double UNEVEN_SHARE = 0.75;
 
   private record Planned(long regionId, long epoch, boolean isReturn) {}
@@ -41,11 +29,11 @@ final class GradualMoves {
   private final Term term;
   private final ClusterState state;
   private final Fitness fitness;
-  private final RebalanceBudget budget;
+  private final MoveBudget budget;
   private final Map<Long, Target> targets = new LinkedHashMap<>();
   private final Set<Long> waitingRegions = new HashSet<>();
 
-  GradualMoves(Term term, ClusterState state, Fitness fitness, RebalanceBudget budget) {
+  public PlannedMoves(Term term, ClusterState state, Fitness fitness, MoveBudget budget) {
     this.term = term;
     this.state = state;
     this.fitness = fitness;
@@ -85,63 +73,38 @@ final class GradualMoves {
     }
   }
 
+  /** Whether work on the region is planned or under way. */
   boolean includes(Region region) {
-    return waitingRegions.contains(region.id());
+    return waitingRegions.contains(region.id()) || budget.isMoving(region);
   }
 
-  boolean isEmpty() {
-    return waitingRegions.isEmpty();
+  /** Whether any work is planned, or is under way and not stuck. */
+  boolean isBusy() {
+    return !waitingRegions.isEmpty() || budget.isBusy();
   }
 
   /** Call it after each renewal of the budget, once more urgent work has had its share. */
   void advance() {
-    for (var each = targets.values().iterator(); each.hasNext(); ) {
-      Target target = each.next();
-      target.noteOpenings();
-      target.startMoves();
-      if (target.waitingByOwner.isEmpty() && target.moving.isEmpty()) {
-        each.remove();
-      }
-    }
+    targets.values().forEach(Target::startMoves);
+    targets.values().removeIf(target -> target.waitingByOwner.isEmpty());
   }
 
   private final class Target {
     final long leaseId;
     final Map<Long, Queue<Planned>> waitingByOwner = new LinkedHashMap<>();
-    final Set<Long> moving = new LinkedHashSet<>();
-    final Map<Long, Long> openingSince = new HashMap<>();
     long lastStart = term.nanoTime();
-    long lastLook = lastStart;
-    int atOnce = 1;
 
     Target(long leaseId) {
       this.leaseId = leaseId;
     }
 
-    void noteOpenings() {
-      long now = term.nanoTime();
-      for (var each = moving.iterator(); each.hasNext(); ) {
-        long id = each.next();
-        Region region = state.regions().find(id);
-        if (region == null || !budget.isMoving(region)) {
-          each.remove();
-          Long since = openingSince.remove(id);
-          boolean wasQuick = since == null || lastLook - since < QUICK_OPENING_NANOS;
-          atOnce = wasQuick ? atOnce + 1 : Math.ceilDiv(Math.min(atOnce, moving.size() + 1), 2);
-        } else if (region.lease() == leaseId) {
-          openingSince.putIfAbsent(id, now);
-        }
-      }
-      lastLook = now;
-    }
-
     void startMoves() {
       Lease lease = state.leases().findLive(leaseId);
-      while (lease != null && !waitingByOwner.isEmpty() && hasBudget()) {
+      while (lease != null && !waitingByOwner.isEmpty()) {
         long owner =
             Collections.max(
                 waitingByOwner.keySet(), Comparator.comparingInt(state.regions()::countOwnedBy));
-        if (moving.size() >= atOnce && !needsRelief(owner)) {
+        if (!budget.hasTurn(owner, leaseId)) {
           break;
         }
         startIfStillWanted(takeFrom(owner), lease.node().name());
@@ -152,11 +115,6 @@ final class GradualMoves {
         }
         waitingByOwner.clear();
       }
-    }
-
-    boolean needsRelief(long owner) {
-      return state.leases().findLive(owner) != null
-          && fitness.load(nodeOf(owner)) > Fitness.SATURATED;
     }
 
     Planned takeFrom(long owner) {
@@ -173,18 +131,13 @@ final class GradualMoves {
       Region region = state.regions().find(move.regionId());
       if (region != null
           && region.epoch() == move.epoch()
-          && !budget.includes(region)
+          && !includes(region)
           && (!move.isReturn() || isWorthReturning(region, leaseId))) {
         String direction = move.isReturn() ? "back to" : "to";
-        budget.start(region.id(), leaseId, MoveRegion.unflushed(region, direction, node));
-        moving.add(region.id());
+        budget.start(
+            Cure.BALANCE, region.id(), leaseId, MoveRegion.unflushed(region, direction, node));
         lastStart = term.nanoTime();
       }
-    }
-
-    boolean hasBudget() {
-      return budget.admits(leaseId)
-          && !(fitness.areCoresTight() && budget.underWay() >= AT_ONCE_ON_TIGHT_CORES);
     }
   }
 }

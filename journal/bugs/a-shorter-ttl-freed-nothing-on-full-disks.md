@@ -11,6 +11,10 @@ If another program had taken that last megabyte too, nothing was ever freed. Suc
 A model-run outside test of the tools then found that one stale bucket of a view kept all later rows, since full disks refused it. A step for which an expired object waits now goes as deep too, and ahead of a compaction that has failed. Its buckets can take room that is kept for a failover, until the rows go.
 A test of that fix found that another view's refused step took its turn for ever, so such views now go first.
 
-**What remains.** An object that also has live rows must be written again, which needs room. So must a view's buckets fit in what is left, and a shorter TTL on the view itself still waits for room. Beside a view, so does all expiry while an old row is not yet flushed.
+Three cases were left. An object that also had live rows was written again only with its whole run, which full disks refused. Beside a view, an unflushed old row kept every later bucket from being sealed, and its flush was refused. And a view's own expired buckets went by an ordinary step.
+`ExpiredRoom` now says for all of these whether a step lets a whole object go, or a quarter of one's span of time, and such a step goes as deep. Partly expired objects are written again about one at a time, before any merge.
+Sealing past the late row would have needed no room, but would have left it out of the view.
+
+**What remains.** The rest of one object must fit in what is left, and so must a view's buckets or a region's unflushed rows. As on any disk, rows that expired less than half a TTL ago stay until their object goes.
 
 **Test.** `ExpiryBoundariesTest.aShorterTtlFreesSpaceOnDisksThatTakeNoOtherObject` and `ExpiryWithoutRoomTest`.

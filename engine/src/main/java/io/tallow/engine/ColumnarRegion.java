@@ -305,13 +305,14 @@ final class ColumnarRegion implements RegionStore {
             viewsOf(frozen),
             RollupKeeper.sparingUnsealed(schema, contents, nowNanos),
             nowNanos);
+    boolean isAwaited = RollupKeeper.waitsForFlushOf(plan.memtables(), schema, contents, nowNanos);
     if (!withMinutes) {
-      return new Replacement(plan, Effort.QUICK);
+      return new Replacement(plan, Effort.QUICK, isAwaited);
     }
     RegionView flushed = viewWith(frozen, false);
     endFlushOfMinutes();
     flushOfMinutes = minutes.snapshots().open(active.position());
-    return new Replacement(plan, Effort.QUICK) {
+    return new Replacement(plan, Effort.QUICK, isAwaited) {
       @Override
       CompletableFuture<Manifest> contents() {
         return super.contents()
@@ -742,9 +743,15 @@ final class ColumnarRegion implements RegionStore {
   private class Replacement extends Revision {
     private final RewritePlan plan;
     private final RunRewriter work;
+    private final boolean lateRowsHoldUpExpiry;
 
     Replacement(RewritePlan plan, Effort effort) {
+      this(plan, effort, false);
+    }
+
+    Replacement(RewritePlan plan, Effort effort, boolean lateRowsHoldUpExpiry) {
       this.plan = plan;
+      this.lateRowsHoldUpExpiry = lateRowsHoldUpExpiry;
       work = RunRewriter.of(resources, folder, plan, effort);
       rewriter = work;
     }
@@ -763,6 +770,11 @@ final class ColumnarRegion implements RegionStore {
     @Override
     public boolean onlyFreesRoom() {
       return plan.onlyDropsObjects();
+    }
+
+    @Override
+    public boolean holdsUpExpiry() {
+      return plan.trimsObjects() || lateRowsHoldUpExpiry;
     }
 
     /** Runs that overlap must fit in memory together, so the next try takes fewer. */

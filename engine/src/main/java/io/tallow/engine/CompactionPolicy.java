@@ -58,6 +58,9 @@ record CompactionPolicy(
    */
   private static final long MOST_MASKED_WEIGHT = 16 << 20;
 
+  /** About one object, so that each step gives room back before the next needs any. */
+  private static final long MOST_TRIMMED_WEIGHT = 4 << 20;
+
   @Nullable RewritePlan plan(boolean full) {
     List<Run> runs = manifest.runs();
     if (runs.size() == heldRuns) {
@@ -71,6 +74,15 @@ record CompactionPolicy(
       // Any rewrite drops the objects that have expired whole.
       return planOf(RewritePlan.Kind.COMPACTION, 0, 0);
     }
+    // It comes before the merges, which full disks refuse.
+    RewritePlan trimming =
+        rewriting(
+            object ->
+                isStale(object.extent().minTime()) && ExpiredRoom.isMuchOf(object, oldestLive),
+            MOST_TRIMMED_WEIGHT);
+    if (trimming != null) {
+      return trimming;
+    }
     RewritePlan merge = newestMerge(runs);
     // Each small correction adds a mask and a run, so that some merge is always due. Whichever of
     // the two has reached its limit goes first.
@@ -78,7 +90,8 @@ record CompactionPolicy(
     RewritePlan unmasking =
         areRunsCrowded
             ? null
-            : withoutMasked(merge == null ? this::isDueForMasks : this::hasTooManyMasks);
+            : rewriting(
+                merge == null ? this::isDueForMasks : this::hasTooManyMasks, MOST_MASKED_WEIGHT);
     if (unmasking != null || merge != null) {
       return unmasking != null ? unmasking : merge;
     }
@@ -111,8 +124,8 @@ record CompactionPolicy(
         || (!masks.isEmpty() && Math.abs(nowNanos - masks.getLast().atNanos()) >= MASK_REST_NANOS);
   }
 
-  /** Rewrites some masked objects of one run, which frees the bytes of what the masks hide. */
-  private @Nullable RewritePlan withoutMasked(Predicate<StoredObject> isDue) {
+  /** Writes some objects of one run again, which frees what is masked or expired in them. */
+  private @Nullable RewritePlan rewriting(Predicate<StoredObject> isDue, long enoughWeight) {
     int run = manifest.runs().size() - 1;
     while (run >= heldRuns && manifest.runs().get(run).objects().stream().noneMatch(isDue)) {
       run--;
@@ -123,7 +136,7 @@ record CompactionPolicy(
     Set<StoredObject> spared = new LinkedHashSet<>();
     long weight = 0;
     for (StoredObject object : manifest.runs().get(run).objects()) {
-      if (weight < MOST_MASKED_WEIGHT && isDue.test(object)) {
+      if (weight < enoughWeight && isDue.test(object)) {
         weight += object.summary().weight();
       } else {
         spared.add(object);
@@ -156,7 +169,7 @@ record CompactionPolicy(
   /** Returns the start of the longest stretch up to {@code end} that is worth rewriting, or end. */
   private int startOfMerge(List<Run> runs, int end) {
     Run last = runs.get(end - 1);
-    int best = isStale(last) ? end - 1 : end;
+    int best = isStale(last.minTime()) ? end - 1 : end;
     int fanIn = Math.min(FAN_IN, mostRuns);
     long total = 0;
     long largest = 0;
@@ -182,10 +195,10 @@ record CompactionPolicy(
     return schema.ttlNanos() == 0 ? span : Math.min(span, schema.ttlNanos() / 4);
   }
 
-  /** Tells whether a run keeps rows that expired long ago, or under an earlier TTL. */
-  private boolean isStale(Run run) {
-    double expiredFor = (double) schema.oldestLiveTime(nowNanos) - run.minTime();
-    return expiredFor > schema.ttlNanos() / 2.0 || run.minTime() < schema.expiredBefore();
+  /** Tells whether rows of a time expired long ago, or under an earlier TTL. */
+  private boolean isStale(long time) {
+    double expiredFor = (double) schema.oldestLiveTime(nowNanos) - time;
+    return expiredFor > schema.ttlNanos() / 2.0 || time < schema.expiredBefore();
   }
 
   /** Recent rows are left out of the count, since they are in memory and soon rewritten. */

@@ -61,12 +61,12 @@ public interface RegionStore {
      */
     CompletableFuture<ObjectName> write();
 
-    /** Whether it writes nothing but a manifest without some expired objects. */
+    /** Whether it does nothing but delete what has expired. */
     default boolean onlyFreesRoom() {
       return false;
     }
 
-    /** Whether it stores buckets for which an expired object waits. Full disks take it too. */
+    /** Whether many expired rows cannot be deleted without it. Full disks take it too. */
     default boolean holdsUpExpiry() {
       return false;
     }

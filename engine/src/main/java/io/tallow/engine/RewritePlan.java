@@ -40,6 +40,9 @@ record RewritePlan(
   /** Rows that are further from their flush than this go into objects of their own. */
   private static final long STRAY_NANOS = TimeUnit.DAYS.toNanos(1);
 
+  /** A larger rewrite might use up the room that full disks have left before it gives any back. */
+  private static final long MOST_TRIMMED_BYTES = 16 << 20;
+
   enum Kind {
     FLUSH,
     COMPACTION,
@@ -82,6 +85,15 @@ record RewritePlan(
     return kind == Kind.COMPACTION
         && start == end
         && manifest.objects().stream().anyMatch(each -> each.extent().maxTime() < oldestLive);
+  }
+
+  /** Whether it writes a few objects again without their many expired rows. */
+  boolean trimsObjects() {
+    long oldestLive = schema.oldestLiveTime(nowNanos);
+    return kind == Kind.COMPACTION
+        && end - start == 1
+        && input().stream().allMatch(each -> ExpiredRoom.isMuchOf(each, oldestLive))
+        && input().stream().mapToLong(each -> each.summary().bytes()).sum() <= MOST_TRIMMED_BYTES;
   }
 
   /** Whether it merges recent rows, which are read often and will be merged again. */

@@ -125,6 +125,16 @@ final class RollupKeeper {
         Math.min(schema.expiredBefore(), from));
   }
 
+  /** No bucket is sealed while it, or an earlier one, has unflushed rows. */
+  static boolean waitsForFlushOf(
+      List<MemtableView> unflushed, TableSchema schema, Manifest manifest, long nowNanos) {
+    long oldestLive = schema.oldestLiveTime(nowNanos);
+    return !schema.allRollups().isEmpty()
+        && unflushed.stream()
+            .anyMatch(
+                rows -> ExpiredRoom.growsBetween(manifest, rows.extent().minTime(), oldestLive));
+  }
+
   /** Returns a manifest in which the buckets of newly flushed rows are stale. */
   Manifest afterFlush(Manifest manifest, List<MemtableView> flushed) {
     var all = new Selection(range, Long.MIN_VALUE, Long.MAX_VALUE, new int[0], TagMatcher.ANY);
@@ -213,7 +223,7 @@ final class RollupKeeper {
                 .withEachRollup(each -> each.sealedUpTo(sealable))
                 .withRollupOfMinutes(manifest.rollupOfMinutes());
     // It comes first, since it needs the least room.
-    if (sealingFreesAnObject(manifest, all, sealable)) {
+    if (sealingFreesRoom(manifest, all, sealable)) {
       return new Due(() -> completedFuture(outcome.get()), true, false);
     }
     // Full disks refuse the other views' steps, which must not take these ones' turns.
@@ -223,6 +233,7 @@ final class RollupKeeper {
             .sorted(
                 Comparator.comparing(i -> !holdsUpExpiry(manifest, all.get(i), sealable, nowNanos)))
             .toList();
+    Due first = null;
     for (int position : urgentFirst) {
       StoredRollup stored = all.get(position);
       TableSchema table =
@@ -230,19 +241,24 @@ final class RollupKeeper {
               RollupQuery.tableOf(schema, schema.allRollups().get(position)),
               stored.keptFrom(),
               nowNanos);
-      var work =
-          new Work(manifest, schema, stored, table, nowNanos, upkeep.workers()).next(upkeep.full());
-      if (work != null) {
-        return new Due(
-            () ->
-                work.get()
-                    .thenApply(changed -> {
-                      all.set(position, changed);
-                      return outcome.get();
-                    }),
-            false,
-            holdsUpExpiry(manifest, stored, sealable, nowNanos));
+      var work = new Work(manifest, schema, stored, table, nowNanos, upkeep.workers());
+      Function<StoredRollup, Manifest> after =
+          changed -> {
+            all.set(position, changed);
+            return outcome.get();
+          };
+      RewritePlan compaction = work.compaction();
+      if (compaction != null && (compaction.onlyDropsObjects() || compaction.trimsObjects())) {
+        return new Due(() -> work.compact(compaction).thenApply(after), true, false);
       }
+      var next = first == null ? work.next(upkeep.full(), compaction) : null;
+      if (next != null) {
+        boolean isAwaited = holdsUpExpiry(manifest, stored, sealable, nowNanos);
+        first = new Due(() -> next.get().thenApply(after), false, isAwaited);
+      }
+    }
+    if (first != null) {
+      return first;
     }
     boolean isDue =
         differ(schema, manifest)
@@ -261,12 +277,10 @@ final class RollupKeeper {
     TimeSet due = settledStaleTimes(rollup, nowNanos);
     return !due.isEmpty()
         && !failing.containsKey(rollup.contents().id())
-        && manifest.objects().stream()
-            .mapToLong(object -> object.extent().maxTime())
-            .anyMatch(newest -> due.first() <= newest && newest < sealable);
+        && ExpiredRoom.growsBetween(manifest, due.first(), sealable);
   }
 
-  private static boolean sealingFreesAnObject(
+  private static boolean sealingFreesRoom(
       Manifest manifest, List<StoredRollup> all, long sealable) {
     long sealed = Long.MAX_VALUE;
     long next = Long.MAX_VALUE;
@@ -274,12 +288,7 @@ final class RollupKeeper {
       sealed = Math.min(sealed, each.sealedBefore());
       next = Math.min(next, each.sealedUpTo(sealable).sealedBefore());
     }
-    for (StoredObject object : manifest.objects()) {
-      if (sealed <= object.extent().maxTime() && object.extent().maxTime() < next) {
-        return true;
-      }
-    }
-    return false;
+    return ExpiredRoom.growsBetween(manifest, sealed, next);
   }
 
   /** Returns the stale buckets that are unlikely to get more rows. */
@@ -374,7 +383,8 @@ final class RollupKeeper {
       this.nowNanos = nowNanos;
     }
 
-    @Nullable Supplier<CompletableFuture<StoredRollup>> next(boolean full) {
+    @Nullable Supplier<CompletableFuture<StoredRollup>> next(
+        boolean full, @Nullable RewritePlan compaction) {
       TimeSet due =
           (full ? stored.stale() : settledStaleTimes(stored, nowNanos))
               .minus(failing.getOrDefault(stored.contents().id(), TimeSet.NONE));
@@ -386,21 +396,18 @@ final class RollupKeeper {
         TimeSet times = begun == null ? due : begun.bucket();
         return () -> refresh(new StaleBuckets(rows, stored, range, times));
       }
-      RewritePlan plan =
-          new CompactionPolicy(
-                  range,
-                  stored.buckets(),
-                  table,
-                  nowNanos,
-                  MOST_RUNS,
-                  0,
-                  masksMustGo.getAsBoolean())
-              .plan(false);
-      return plan == null
-          ? null
-          : () ->
-              write(plan, Effort.THOROUGH)
-                  .thenApply(objects -> stored.withBuckets(plan.manifestWith(objects)));
+      return compaction == null ? null : () -> compact(compaction);
+    }
+
+    @Nullable RewritePlan compaction() {
+      return new CompactionPolicy(
+              range, stored.buckets(), table, nowNanos, MOST_RUNS, 0, masksMustGo.getAsBoolean())
+          .plan(false);
+    }
+
+    CompletableFuture<StoredRollup> compact(RewritePlan plan) {
+      return write(plan, Effort.THOROUGH)
+          .thenApply(objects -> stored.withBuckets(plan.manifestWith(objects)));
     }
 
     CompletableFuture<StoredRollup> refreshBlock(RegionView rows) {

@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another program has taken every free byte of the disks, and a TTL is shortened to make room. */
 final class ExpiryWithoutRoomTest extends SqlStage {
@@ -63,6 +65,46 @@ final class ExpiryWithoutRoomTest extends SqlStage {
     assertThatAShorterTtlDeletesObjects();
     awaitUpkeep();
     assertThat(count("v")).isEqualTo(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatIsPartlyExpiredIsWrittenAgain(boolean hasView) {
+    if (hasView) {
+      run(viewWithTtl("none"));
+    }
+    fillDisks();
+
+    run("ALTER TABLE t SET (ttl = '60 days')");
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(objects()).doesNotContainAnyElementsOf(history);
+    assertThat(count("t")).isEqualTo(10);
+    assertThat(count(hasView ? "v" : "t")).isEqualTo(hasView ? 50 : 10);
+  }
+
+  @Test
+  void aLateRowIsFlushedSoThatItsBucketCanBeSealed() {
+    run(viewWithTtl("none"));
+    awaitUpkeep();
+    run(days(101, 101));
+    fillDisks();
+
+    assertThatAShorterTtlDeletesObjects();
+    assertThat(count("v")).isEqualTo(51);
+  }
+
+  @Test
+  void aViewsOwnExpiredBucketsAreDeleted() {
+    run(viewWithTtl("none"), "ALTER TABLE t SET (ttl = '30 days')");
+    awaitUpkeep();
+    fillDisks();
+    assertThat(rows("SELECT count(*) FROM system.rollups WHERE bytes > 0")).hasToString("[[1]]");
+
+    run("ALTER MATERIALIZED VIEW v SET (ttl = '40 days')");
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(rows("SELECT bytes FROM system.rollups")).hasToString("[[0]]");
   }
 
   private void fillDisks() {

@@ -12,4 +12,4 @@
 
 **Cost.** Some such bodies are also valid, with a comment that holds a lone quote. One is now taken for cut if its string ends in a line like `table field=`, and shows one of those two signs.
 
-**Left.** Without either sign, the body has the shape of the valid one in `aQuoteInACommentSaysNothingOfTheStringAbove`, and is read so. `aCutStringSparesOneOfAnotherTableWithoutATimestamp` is expected to fail.
+**Left.** Without either sign, the body has the shape of the valid one in `aQuoteInACommentSaysNothingOfTheStringAbove`, and is read so. [One rule](../a-string-that-may-be-cut.md) has since replaced this fix and its tests.

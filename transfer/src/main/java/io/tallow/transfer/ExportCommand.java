@@ -153,7 +153,7 @@ public final class ExportCommand implements Callable<Integer> {
       String line = writer.write(row);
       if (line.isEmpty()) {
         throw new TransferException(
-            "line protocol cannot carry the row at %s, which has no field, a NULL in place of a default, a value that is not finite, an unusual tag or too long a text; export as CSV"
+            "line protocol cannot carry the row at %s, which has no field, a NULL in place of a default, a value that is not finite, an unusual tag, or a text that is too long or would look cut off; export as CSV"
                 .formatted(row.time()));
       }
       lines.append(line);

@@ -57,6 +57,12 @@ final class LineImport {
     int start = 0;
     while (start < body.length() - kept) {
       int end = ends.find(start);
+      if (end == LineEnds.UNKNOWN) {
+        sender.flush();
+        throw new TransferException(
+            "line %d: %s; the import stopped before this line, so mend or remove it"
+                .formatted(entryLine, LineEnds.WHY_UNKNOWN));
+      }
       String text = new String(bytes, start, end - start, UTF_8);
       // The server refuses the start of a line that outgrows the window, and the rest is no line.
       if (!inEndlessLine) {

@@ -1,5 +1,7 @@
 package io.tallow.transfer;
 
+import io.tallow.gateway.lineprotocol.LineEnds;
+import io.tallow.gateway.lineprotocol.Body;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.gateway.lineprotocol.LineParser;
@@ -33,7 +35,7 @@ final class LineWriter {
   /**
    * Returns the empty string if line protocol cannot say the row: it has no field, a number that is
    * not finite, a tag that is empty, ends in a backslash or holds a control character, something
-   * that is too long, or a NULL that would become its column's default.
+   * that is too long, a text that would look cut off, or a NULL that would become its column's default.
    */
   String write(Row row) {
     var line = new StringBuilder(USUAL_LINE_LENGTH).append(measurement);
@@ -89,12 +91,21 @@ final class LineWriter {
           lines.append(count).append('i');
         }
         case UNSIGNED -> lines.append(value).append('u');
-        case TEXT ->
-            lines.append('"').append(value.replace("\\", "\\\\").replace("\"", "\\\"")).append('"');
+        case TEXT -> {
+          String quoted = '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+          if (value.endsWith("=") && looksCutOff(quoted)) {
+            return false;
+          }
+          lines.append(quoted);
+        }
         case DOUBLE, BOOLEAN -> lines.append(value);
       }
     }
     return separator == ',';
+  }
+
+  private static boolean looksCutOff(String quoted) {
+    return new LineEnds(Body.copyOf(("t f=" + quoted).getBytes(UTF_8))).find(0) == LineEnds.UNKNOWN;
   }
 
   private static boolean isWithin(String text, int bytes) {

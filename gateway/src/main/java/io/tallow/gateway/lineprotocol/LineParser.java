@@ -88,6 +88,10 @@ public final class LineParser {
         readLine(start);
       } catch (BadLine bad) {
         int end = text.endOfLine(start, false);
+        if (end == LineEnds.UNKNOWN) {
+          refuseRest(start);
+          return;
+        }
         int first = lineNumberOf(start);
         int more = lineNumberOf(end) - first;
         String extent = more == 0 ? "" : " (it runs on in a string for " + more + " more lines)";
@@ -95,6 +99,17 @@ public final class LineParser {
         position = end + 1;
       }
     }
+  }
+
+  /** Each line is refused by itself, so that the reply and the metrics count them all. */
+  private void refuseRest(int start) {
+    int first = lineNumberOf(start);
+    sink.refuse(first, LineEnds.WHY_UNKNOWN + "; no later line is stored, so send them without it");
+    String cause = "it follows line " + first;
+    for (int line = first + 1, last = lineNumberOf(body.length() - 1); line <= last; line++) {
+      sink.refuse(line, cause);
+    }
+    position = body.length();
   }
 
   private void readLine(int start) {

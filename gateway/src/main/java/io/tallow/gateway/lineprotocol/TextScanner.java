@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.util.Arrays;
 import java.util.regex.Pattern;
 
 /** Knows where names, tag values and strings end, and how they are escaped. */
@@ -23,12 +22,6 @@ final class TextScanner {
       Pattern.compile(
           "(?:%s(?:%s\"|[^, \"]++))*+(?: *+[^ \"=]*+ *+|%1$s%2$s)".formatted(KEY, OPEN_STRING),
           Pattern.DOTALL);
-
-  private static final Pattern ENDS_IN_TIMESTAMP =
-      Pattern.compile("(?:,.*[^ ])? ++-?\\d++ *+", Pattern.DOTALL);
-
-  /** Past this many quotes in a row that could each open or close, a string counts as whole. */
-  private static final int MOST_DOUBTFUL_QUOTES = 16;
 
   private final byte[] bytes;
   private final int length;
@@ -85,58 +78,24 @@ final class TextScanner {
   }
 
   /**
-   * Finds the quote that closes a string whose content begins at {@code start}, or gives -1. The
-   * next quote after a string that was cut off belongs to another line, and does not close it.
+   * Finds the quote that closes a string whose content begins at {@code start}, or gives -1 or
+   * {@link LineEnds#UNKNOWN}. The next quote after a string that was cut off belongs to another
+   * line, and does not close it.
    */
   int closingQuote(int start) {
     int quote = nextQuote(start);
-    boolean onLaterLine = quote > start && nextLineBreak(start, quote) < quote;
-    return onLaterLine && (!endsWell(quote) || opensString(quote, start)) ? -1 : quote;
+    if (quote <= start || nextLineBreak(start, quote) == quote) {
+      return quote;
+    }
+    if (!endsWell(quote)) {
+      return -1;
+    }
+    return followsFieldName(quote) ? LineEnds.UNKNOWN : quote;
   }
 
   private boolean endsWell(int quote) {
-    return isFollowedBy(REST_OF_LINE, quote);
-  }
-
-  private boolean isFollowedBy(Pattern rest, int quote) {
     int count = nextLineBreak(quote, length) - quote - 1;
-    return rest.matcher(new String(bytes, quote + 1, count, ISO_8859_1)).matches();
-  }
-
-  /**
-   * Whether a quote that could close the string at {@code start} opens another. Supposing that it
-   * closes, the later quotes must pair up. It opens if one is left over that could close a string.
-   */
-  private boolean opensString(int quote, int start) {
-    int closing = quote;
-    for (int count = 0; count < MOST_DOUBTFUL_QUOTES && followsFieldName(closing); count += 2) {
-      int next = nextQuote(closing + 1);
-      if (next < 0 || !endsWell(next)) {
-        return false;
-      }
-      boolean isInComment = isInComment(next, closing);
-      if (!isInComment && !followsFieldName(next)) {
-        return closing == quote || startsLine(quote, start);
-      }
-      closing = isInComment ? -1 : nextQuote(next + 1);
-      if (closing < 0 || !endsWell(closing)) {
-        // A comment may hold a lone quote, and the later line may be the one that was cut.
-        return startsLine(quote, start);
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Whether a quote's line is too much like a line of its own to be the end of a text: it names the
-   * same table as the line at {@code start}, or has a timestamp only if the quote opens a string.
-   */
-  private boolean startsLine(int quote, int start) {
-    int first = startOfLine(start, 0);
-    int own = startOfLine(quote, start);
-    return Arrays.equals(bytes, first, endOfToken(first, false), bytes, own, endOfToken(own, false))
-        || (!isFollowedBy(ENDS_IN_TIMESTAMP, quote)
-            && isFollowedBy(ENDS_IN_TIMESTAMP, nextQuote(quote + 1)));
+    return REST_OF_LINE.matcher(new String(bytes, quote + 1, count, ISO_8859_1)).matches();
   }
 
   /** A name stands between a space or a comma and one equals sign, which base64's end does not. */
@@ -154,22 +113,6 @@ final class TextScanner {
       }
     }
     return false;
-  }
-
-  /** Whether the position's line begins after {@code earliest}, and with a comment's mark. */
-  private boolean isInComment(int position, int earliest) {
-    return bytes[startOfLine(position, earliest)] == '#';
-  }
-
-  private int startOfLine(int position, int earliest) {
-    int start = position;
-    while (start > earliest && bytes[start - 1] != '\n' && bytes[start - 1] != '\r') {
-      start--;
-    }
-    while (bytes[start] == ' ') {
-      start++;
-    }
-    return start;
   }
 
   /** Gives {@code end} if there is none before it. */
@@ -200,7 +143,7 @@ final class TextScanner {
 
   /**
    * Finds the end of a line, good or bad. Newlines inside a well-formed string are passed over, or
-   * its text could be taken for further lines. An unclosed quote hides nothing.
+   * its text could be taken for further lines. An unclosed quote hides nothing. It may give {@link LineEnds#UNKNOWN}.
    */
   int endOfLine(int start, boolean stopAtReturn) {
     boolean inFields = false;
@@ -211,7 +154,11 @@ final class TextScanner {
       }
       inFields |= bytes[position] == ' ';
       if (inFields && bytes[position] == '=' && bytes[position + 1] == '"') {
-        position = Math.max(position, closingQuote(position + 2));
+        int quote = closingQuote(position + 2);
+        if (quote == LineEnds.UNKNOWN) {
+          return quote;
+        }
+        position = Math.max(position, quote);
       }
     }
     return position;

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LineParserTest {
   @Test
@@ -116,9 +115,7 @@ class LineParserTest {
         "m s=\" 17\" 5",
         "m s=\",a=1\" 5",
         "m s=\",a=\",b=\" x\" 5",
-        "m s=\"\nbelow\" 5",
-        "m s=\"\r\nbelow\",v=1 5",
-        "m s=\" 17\nbelow\"",
+        "m s=\"above\nbelow\" 5",
         "m,pipe=5\" v=1 5",
         "m,pipe=5\",t=a v=1"
       })
@@ -146,7 +143,7 @@ class LineParserTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"AQ==", "AQE=", "let x="})
+  @ValueSource(strings = {"AQ==", "AQE=", "two words=="})
   void aQuoteInACommentSaysNothingOfTheStringAbove(String end) {
     Parsed parsed = Parsed.of("m s=\"MIIB\n" + end + "\" 1\n# pipe of 5\"\nm s=\"ok\" 2\n");
 
@@ -155,48 +152,61 @@ class LineParserTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"AQ==", "AQE=", "two words=="})
-  void aCutStringSparesOneThatEndsInAnEqualsSign(String end) {
-    String good = "m,k=y s=\"\nMIIB\n" + end + "\" 1\n";
-    Parsed parsed = Parsed.of("m,k=x s=\"cut off\n" + good);
-
-    assertThat(parsed.points()).isEqualTo(Parsed.of(good).points());
-    assertThat(parsed.refusals()).singleElement().asString().startsWith("1: ");
-  }
-
-  @ParameterizedTest
   @ValueSource(
       strings = {
+        "m s=\"\nbelow\" 5",
+        "m s=\"\r\nbelow\",v=1 5",
+        "m s=\" 17\nbelow\"",
+        "m,k=y s=\"\nMIIB\nAQ==\" 1",
         "m s=\"\n#4 is hot\" 6",
         "m,k=y s=\"\n#4 is hot\"",
         "m s=\" 17\n # below\" 6",
+        "other s=\"\n#4 is hot\"",
         "other s=\"\n#4 is hot\",v=1 6",
         "m s=\"\nlet x=\"",
         "other s=\" \nlet x=\" 6",
-        "m s=\"\nlet x=\" 6\nm s=\"\nlet y=\" 7"
+        "m s=\"\nlet x=\" 6\nm s=\"\nlet y=\" 7",
+        "let x=\" 6"
       })
-  void aCutStringSparesOneThatEndsLikeACommentOrAField(String later) {
-    String good = "m v=1 5\n" + later + "\nm s=\"last\" 9\n";
-    Parsed parsed = Parsed.of("m,k=x s=\"cut off\n" + good);
+  void nothingIsStoredFromAStringThatEndsWhereAnotherCouldBegin(String later) {
+    for (String cut : List.of("m,k=x s=\"cut off\n", "m v=bad,s=\"cut off\n")) {
+      String rest = "m v=1 5\n" + later + "\nm s=\"last\" 9\n";
+      Parsed parsed = Parsed.of("m v=0 1\n" + cut + rest);
 
-    assertThat(Parsed.of(good).refusals()).isEmpty();
-    assertThat(parsed.points()).isEqualTo(Parsed.of(good).points());
-    assertThat(parsed.refusals()).singleElement().asString().startsWith("1: ");
+      assertThat(parsed.points()).isEqualTo(Parsed.of("m v=0 1").points());
+      assertThat(parsed.refusals()).hasSize(1 + (int) rest.lines().count());
+      assertThat(parsed.refusals().getFirst()).startsWith("2: ").contains("cut off", "INSERT");
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "this is also one valid line and a comment",
-      withExceptions = AssertionError.class)
-  void aCutStringSparesOneOfAnotherTableWithoutATimestamp() {
-    assertThat(Parsed.of("m s=\"cut off\nother s=\"\n#4 is hot\"\n").refusals()).hasSize(1);
+  void aCutStringNeverChangesWhatOtherLinesStore() {
+    var random = new Random(1);
+    List<String> texts = List.of("a", "", " 17", "\nb", " 17\n# c", ",v=1\nAQ==", "a\nx v=1", "\n");
+    for (int round = 0; round < 5000; round++) {
+      var rest = new StringBuilder();
+      for (int count = random.nextInt(1, 5); count > 0; count--) {
+        rest.append(
+            "%s s=\"%s\"%s\n"
+                .formatted(
+                    random.nextBoolean() ? "m" : "other",
+                    texts.get(random.nextInt(texts.size())),
+                    random.nextBoolean() ? " 5" : ""));
+      }
+      Parsed parsed = Parsed.of("m s=\"cut off\n" + rest);
+
+      assertThat(parsed.refusals()).as(rest.toString()).isNotEmpty();
+      assertThat(parsed.points())
+          .as(rest.toString())
+          .isIn(List.of(), Parsed.of(rest.toString()).points());
+    }
   }
 
   @Test
   void wholeStringsOfSeveralLinesAreReadInAnyOrder() {
     var random = new Random(1);
     List<String> starts = List.of("", " ", " 17", "a");
-    List<String> ends = List.of("let x=", "m x=", "# 5", "AQ==", "b");
+    List<String> ends = List.of("x=", "let x =", "# 5", "AQ==", "b");
     for (int round = 0; round < 5000; round++) {
       var lines = new ArrayList<String>();
       for (int count = random.nextInt(2, 6); count > 0; count--) {

@@ -71,6 +71,10 @@ public final class StandInStorage {
     Map<Long, Double> values = new TreeMap<>();
     for (Batch batch : stored) {
       for (var rows = new RowBatchReader(batch.rows()); rows.next(); ) {
+        if (rows.fieldCount() == 0) {
+          values.put(rows.time(), null);
+          continue;
+        }
         int tail = rows.cellsOffset() + rows.fieldCount() * Cells.BYTES;
         long bits = Cells.doubleBits(batch.rows(), rows.cellsOffset(), tail);
         values.put(rows.time(), Double.longBitsToDouble(bits));

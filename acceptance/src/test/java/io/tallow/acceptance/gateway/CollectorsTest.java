@@ -1,5 +1,8 @@
 package io.tallow.acceptance.gateway;
 
+import java.util.HexFormat;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -139,26 +142,11 @@ class CollectorsTest {
     Path program = installed("prometheus", "prometheus");
     client.execute(null, "CREATE DATABASE prometheus");
     var scrapes = new AtomicInteger();
-    HttpServer exporter = exporter(scrapes);
-    Path config =
-        Files.writeString(
-            folder.resolve("prometheus.yml"),
-            """
-            global: {scrape_interval: 200ms}
-            scrape_configs: [{job_name: farm, static_configs: [{targets: ['127.0.0.1:%d']}]}]
-            remote_write:
-              - url: %s/api/v1/write?db=prometheus
-                queue_config: {batch_send_deadline: 100ms}
-            """
-                .formatted(exporter.getAddress().getPort(), client.url()));
+    HttpServer exporter = exporter(() -> "ticks " + scrapes.incrementAndGet());
     int port = Ports.freeRange(1);
     var prometheus = new TallowClient(URI.create("http://127.0.0.1:" + port));
     try (var _ =
-        run(
-            program,
-            "--config.file=" + config,
-            "--storage.tsdb.path=" + folder.resolve("data"),
-            "--web.listen-address=127.0.0.1:" + port)) {
+prometheus(program, "prometheus", exporter, port)) {
       Pause.until("the first samples", PATIENCE, () -> stored("prometheus").size() >= 5);
       stallThenKillOwner("prometheus");
       int last = scrapes.get() + 5;
@@ -179,6 +167,61 @@ class CollectorsTest {
     } finally {
       exporter.stop(0);
     }
+  }
+
+  @Test
+  void aSeriesThatPrometheusHasEndedIsNoLongerCurrent() throws Exception {
+    Path program = installed("prometheus", "prometheus");
+    client.execute(null, "CREATE DATABASE ended");
+    var state = new AtomicReference<>("fault");
+    HttpServer exporter = exporter(() -> "turbine_state{state=\"" + state.get() + "\"} 1");
+    String current =
+        Files.readString(Path.of("../docs/collectors.md"))
+            .replaceFirst("(?s).*```sql\n(SELECT [^;]* FROM up [^;]*);.*", "$1")
+            .replace("FROM up", "FROM turbine_state")
+            .replace("job, instance", "job, instance, state");
+    try (var _ = prometheus(program, "ended", exporter, Ports.freeRange(1))) {
+      Pause.until("the first state", PATIENCE, () -> states(current).contains("fault"));
+      state.set("running");
+      Pause.until(
+          "later samples",
+          PATIENCE,
+          () ->
+              client
+                      .execute("ended", "SELECT count(*) FROM turbine_state WHERE state = 'running'")
+                      .integer(0, 0)
+                  > 5);
+    } finally {
+      exporter.stop(0);
+    }
+
+    assertThat(states(current)).containsExactly("running");
+    assertThat(
+            client
+                .execute(
+                    "ended",
+                    "SELECT min(value), max(value), avg(value), last(value, time), count(*) - count(value) FROM turbine_state WHERE state = 'fault'")
+                .rows())
+        .containsExactly(List.of(1.0, 1.0, 1.0, 1.0, 1));
+  }
+
+  @Test
+  void aStaleMarkerNeitherTakesADefaultNorBreaksAConstraint() throws IOException {
+    client.execute(null, "CREATE DATABASE declared");
+    for (String declaration : List.of("DEFAULT 5", "NOT NULL")) {
+      client.execute("declared", "DROP TABLE IF EXISTS m");
+      client.execute("declared", "CREATE TABLE m (time TIMESTAMPTZ PRIMARY KEY, value FLOAT8 " + declaration + ")");
+      // One Snappy literal: the metric m, with a stale marker at 1 ms.
+      byte[] request =
+          HexFormat.of()
+              .parseHex("1e740a1c0a0d0a085f5f6e616d655f5f12016d120b09020000000000f07f1001");
+      TallowClient.retrying(() -> client.withHeader("Content-Encoding", "snappy").post("/api/v1/write?db=declared", request)).orThrow();
+      assertThat(client.execute("declared", "SELECT * FROM m").rows()).isEmpty();
+    }
+  }
+
+  private static List<Object> states(String query) throws IOException {
+    return client.sql("ended", query).rows().rows().stream().map(row -> row.get(2)).toList();
   }
 
   @Test
@@ -258,14 +301,14 @@ class CollectorsTest {
     return samples;
   }
 
-  private static HttpServer exporter(AtomicInteger scrapes) throws IOException {
+  private static HttpServer exporter(Supplier<String> sample) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/metrics",
         exchange -> {
           try (exchange) {
-            byte[] page = ("ticks " + scrapes.incrementAndGet() + "\n").getBytes(UTF_8);
+            byte[] page = (sample.get() + "\n").getBytes(UTF_8);
             exchange.sendResponseHeaders(200, page.length);
             exchange.getResponseBody().write(page);
           }
@@ -273,6 +316,25 @@ class CollectorsTest {
     server.start();
     return server;
   }
+
+  private ServerProcess prometheus(Path program, String database, HttpServer exporter, int port) throws IOException {
+    Path config =
+        Files.writeString(
+            folder.resolve("prometheus.yml"),
+            """
+            global: {scrape_interval: 200ms}
+            scrape_configs: [{job_name: farm, static_configs: [{targets: ['127.0.0.1:%d']}]}]
+            remote_write:
+              - url: %s/api/v1/write?db=%s
+                queue_config: {batch_send_deadline: 100ms}
+            """
+                .formatted(exporter.getAddress().getPort(), client.url(), database));
+return run(
+            program,
+            "--config.file=" + config,
+            "--storage.tsdb.path=" + folder.resolve("data"),
+            "--web.listen-address=127.0.0.1:" + port);
+}
 
   private ServerProcess run(Path program, String... arguments) throws IOException {
     var command = Stream.concat(Stream.of(program.toString()), Stream.of(arguments)).toList();

@@ -36,7 +36,7 @@ public final class SampleEncoder {
   private static final int SAMPLE_VALUE = 1 << 3 | WireFormat.WIRETYPE_FIXED64;
   private static final int SAMPLE_TIME = 2 << 3 | WireFormat.WIRETYPE_VARINT;
 
-  /** The NaN that says that a series has ended. It is no measurement. */
+  /** The NaN that says that a series has ended. It is no measurement, so its row has no value. */
   private static final long STALE_MARKER = 0x7ff0_0000_0000_0002L;
 
   private static final String VALUE = "value";
@@ -162,7 +162,7 @@ public final class SampleEncoder {
     input.popLimit(outer);
     if (!Precision.MILLISECONDS.canScale(millis)) {
       flaw = "a time is outside the years 1677 to 2262";
-    } else if (bits != STALE_MARKER) {
+    } else {
       samples =
           2 * sampleCount < samples.length ? samples : Arrays.copyOf(samples, 2 * samples.length);
       samples[2 * sampleCount] = Precision.MILLISECONDS.toNanos(millis);
@@ -221,14 +221,19 @@ public final class SampleEncoder {
 
   /** A sample whose time is refused is reported, but does not cost the series its other samples. */
   private void appendSamples(TablePlan table, Column field) {
+    // A default in a marker's row would pass for a sample.
+    boolean takesNull = !field.declaration().notNull() && field.declaration().byDefault() == null;
     int refused = -1;
     for (int i = 0; i < sampleCount; i++) {
       long time = samples[2 * i];
+      long bits = samples[2 * i + 1];
       if (!table.isInRange(time)) {
         refused = i;
-      } else if (table.admits(time)) {
+      } else if ((bits != STALE_MARKER || takesNull) && table.admits(time)) {
         row.clearFields();
-        row.doubleField(field.id(), Double.longBitsToDouble(samples[2 * i + 1]));
+        if (bits != STALE_MARKER) {
+          row.doubleField(field.id(), Double.longBitsToDouble(bits));
+        }
         table.append(row, time);
       }
     }

@@ -1,5 +1,6 @@
 package io.tallow.gateway.ingest;
 
+import static org.assertj.core.api.Assertions.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -36,7 +37,7 @@ class SampleEncoderTest {
     assertThat(cluster.coordinator.table("up").columns())
         .extracting(Column::name)
         .containsExactly("time", "job", "exported_value", "value");
-    assertThat(cluster.owner.firstValues()).isEqualTo(Map.of(0L, 1.5, 2 * MILLISECOND, Double.NaN));
+    assertThat(cluster.owner.firstValues()).containsExactly(entry(0L, 1.5), entry(MILLISECOND, null), entry(2 * MILLISECOND, Double.NaN));
   }
 
   @Test

@@ -15,6 +15,6 @@ The bound is checked on arrival and not after the owner's queue, where it would 
 **What cannot be fixed.** Take two runs. In one, a client sends a write that the network holds up, hangs up, and corrects the row through another gateway; the hang-up is held up too.
 In the other, one client writes the "correction", and a second client then sends the first value and waits. Every node gets the same bytes at the same times in both.
 The second run must end with the first value, so the first does too. Telling them apart needs an order between a client's requests, which none of the protocols carries.
-`HeldWriteTest.aWriteWhoseHangUpIsHiddenUndoesNoCorrection` is expected to fail.
+It is therefore [a limit, and no bug](../a-hidden-hang-up.md).
 
 **Cost.** A write whose trip suddenly takes 0.1 s longer than the last is sent twice.

@@ -1,5 +1,9 @@
 package io.tallow.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.gateway.routing.Router;
@@ -14,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A try whose packets are held up must not undo a correction that its client makes later (S9). */
 final class HeldWriteTest {
@@ -55,16 +58,36 @@ final class HeldWriteTest {
     correctAndCheck();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "nothing tells this client from one that waits",
-      withExceptions = AssertionError.class)
-  void aWriteWhoseHangUpIsHiddenUndoesNoCorrection() {
+  /**
+   * Nothing tells this client from one that waits, so its write is concurrent with the correction.
+   * Either may come last, but only once, for every reader, and within the bound.
+   */
+  @ParameterizedTest
+  @CsvSource({"50, 1000", "500, 200", "1500, 200", "3000, 200", "3400, 3300", "3800, 200", "6000, 200"})
+  void ofAWriteWhoseHangUpIsHiddenAndItsCorrectionOneWinsAndStays(int heldMillis, int gapMillis) {
     stage.await(write(first, job(first), 0));
-    held(job(first), Duration.ofMillis(500));
-    stage.world.runFor(Duration.ofMillis(200));
+    long bound = stage.world.nanoTime() + Duration.ofMillis(3500).toNanos();
+    held(job(first), Duration.ofMillis(heldMillis));
+    stage.world.runFor(Duration.ofMillis(gapMillis));
+    assertThat(stage.await(write(second, job(second), 2)).status()).isEqualTo(204);
+    stage.world.links().repair();
 
-    correctAndCheck();
+    List<Long> seen = new ArrayList<>(List.of(2L));
+    while (stage.world.nanoTime() < bound) {
+      seen.add(storedAt(seen.size() % 2 == 0 ? first : second));
+      stage.world.runFor(Duration.ofMillis(50));
+    }
+    long winner = storedAt(second);
+    seen.add(winner);
+    assertThat(seen).isSubsetOf(1L, 2L).isSortedAccordingTo(Comparator.reverseOrder());
+
+    for (int round = 0; round < 10; round++) {
+      stage.world.runFor(Duration.ofSeconds(1));
+      assertThat(stored()).isEqualTo(winner);
+    }
+    stage.cluster.machines(Role.STORAGE).forEach(each -> stage.killForAWhile(each, Duration.ofSeconds(1)));
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(List.of(storedAt(first), storedAt(second))).containsOnly(winner);
   }
 
   @Test
@@ -173,6 +196,11 @@ final class HeldWriteTest {
 
   private long stored() {
     return client.decide(DATABASE, "SELECT v FROM t").rows().integer(0, 0);
+  }
+
+  private long storedAt(Machine gateway) {
+    var reader = new TextClient(stage.world, stage.cluster, gateway);
+    return reader.decide(DATABASE, "SELECT v FROM t").rows().integer(0, 0);
   }
 
   private Router router(Machine gateway) {

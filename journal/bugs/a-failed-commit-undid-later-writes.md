@@ -13,4 +13,4 @@ A model-run outside test of that fix found that it missed a reload, whose rows a
 
 **Cost.** One more round trip under the hold, and `40001` if the gateway is silent for a second. The gateway and the leader both need 0.5.1.
 
-**Kept.** A block under an idempotency key goes on after its 503, since its client's next try must find it. So does a block of schema changes alone, as any schema change does.
+**Kept.** A block under an idempotency key goes on after its 503, since its client's next try must find it. A block without rows went on too, [until that hid later writes](a-swap-without-rows-landed-late.md).

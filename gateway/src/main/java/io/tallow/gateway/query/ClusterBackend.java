@@ -302,11 +302,7 @@ final class ClusterBackend implements Backend {
                 delivery.run(
                     sent, idempotencyKey, principal.token().databaseId(), author(), ticket));
     // Under a key, a block goes on between its client's tries.
-    return idempotencyKey == null
-            && change instanceof SchemaChange.Block block
-            && block.changes().stream()
-                .anyMatch(each ->
-                    each instanceof SchemaChange.PutRows || each instanceof SchemaChange.AttachRows)
+    return idempotencyKey == null && change instanceof SchemaChange.Block block
         ? router.corrections().whileAwaited(job, block, send)
         : send.apply(change);
   }

@@ -519,11 +519,6 @@ public record TableSchema(
         old.changesAfter(change));
   }
 
-  /** Leaves out what a cluster of this version cannot store, so that fewer plans hold. */
-  public TableSchema storableAt(int clusterVersion) {
-    return clusterVersion >= 4 ? this : numbered(version, additiveSince, 0, 0, changes);
-  }
-
   /** The earliest version from which all work of this sort still holds, whatever its columns. */
   public long since(Reliance reliance) {
     return switch (reliance) {

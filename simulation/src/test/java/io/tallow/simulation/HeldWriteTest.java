@@ -1,9 +1,5 @@
 package io.tallow.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.gateway.routing.Router;
@@ -13,10 +9,14 @@ import io.tallow.wire.Role;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A try whose packets are held up must not undo a correction that its client makes later (S9). */
@@ -63,7 +63,15 @@ final class HeldWriteTest {
    * Either may come last, but only once, for every reader, and within the bound.
    */
   @ParameterizedTest
-  @CsvSource({"50, 1000", "500, 200", "1500, 200", "3000, 200", "3400, 3300", "3800, 200", "6000, 200"})
+  @CsvSource({
+    "50, 1000",
+    "500, 200",
+    "1500, 200",
+    "3000, 200",
+    "3400, 3300",
+    "3800, 200",
+    "6000, 200"
+  })
   void ofAWriteWhoseHangUpIsHiddenAndItsCorrectionOneWinsAndStays(int heldMillis, int gapMillis) {
     stage.await(write(first, job(first), 0));
     long bound = stage.world.nanoTime() + Duration.ofMillis(3500).toNanos();
@@ -85,7 +93,10 @@ final class HeldWriteTest {
       stage.world.runFor(Duration.ofSeconds(1));
       assertThat(stored()).isEqualTo(winner);
     }
-    stage.cluster.machines(Role.STORAGE).forEach(each -> stage.killForAWhile(each, Duration.ofSeconds(1)));
+    stage
+        .cluster
+        .machines(Role.STORAGE)
+        .forEach(each -> stage.killForAWhile(each, Duration.ofSeconds(1)));
     stage.world.runFor(Duration.ofSeconds(10));
     assertThat(List.of(storedAt(first), storedAt(second))).containsOnly(winner);
   }

@@ -1,9 +1,9 @@
 package io.tallow.transfer;
 
-import io.tallow.gateway.lineprotocol.LineEnds;
-import io.tallow.gateway.lineprotocol.Body;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallow.gateway.lineprotocol.Body;
+import io.tallow.gateway.lineprotocol.LineEnds;
 import io.tallow.gateway.lineprotocol.LineParser;
 import io.tallow.model.ColumnType;
 import io.tallow.model.Declaration;
@@ -35,7 +35,8 @@ final class LineWriter {
   /**
    * Returns the empty string if line protocol cannot say the row: it has no field, a number that is
    * not finite, a tag that is empty, ends in a backslash or holds a control character, something
-   * that is too long, a text that would look cut off, or a NULL that would become its column's default.
+   * that is too long, a text that would look cut off, or a NULL that would become its column's
+   * default.
    */
   String write(Row row) {
     var line = new StringBuilder(USUAL_LINE_LENGTH).append(measurement);

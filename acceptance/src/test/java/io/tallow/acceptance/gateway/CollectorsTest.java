@@ -1,8 +1,5 @@
 package io.tallow.acceptance.gateway;
 
-import java.util.HexFormat;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,10 +27,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -145,8 +145,7 @@ class CollectorsTest {
     HttpServer exporter = exporter(() -> "ticks " + scrapes.incrementAndGet());
     int port = Ports.freeRange(1);
     var prometheus = new TallowClient(URI.create("http://127.0.0.1:" + port));
-    try (var _ =
-prometheus(program, "prometheus", exporter, port)) {
+    try (var _ = prometheus(program, "prometheus", exporter, port)) {
       Pause.until("the first samples", PATIENCE, () -> stored("prometheus").size() >= 5);
       stallThenKillOwner("prometheus");
       int last = scrapes.get() + 5;
@@ -188,7 +187,8 @@ prometheus(program, "prometheus", exporter, port)) {
           PATIENCE,
           () ->
               client
-                      .execute("ended", "SELECT count(*) FROM turbine_state WHERE state = 'running'")
+                      .execute(
+                          "ended", "SELECT count(*) FROM turbine_state WHERE state = 'running'")
                       .integer(0, 0)
                   > 5);
     } finally {
@@ -210,12 +210,18 @@ prometheus(program, "prometheus", exporter, port)) {
     client.execute(null, "CREATE DATABASE declared");
     for (String declaration : List.of("DEFAULT 5", "NOT NULL")) {
       client.execute("declared", "DROP TABLE IF EXISTS m");
-      client.execute("declared", "CREATE TABLE m (time TIMESTAMPTZ PRIMARY KEY, value FLOAT8 " + declaration + ")");
+      client.execute(
+          "declared",
+          "CREATE TABLE m (time TIMESTAMPTZ PRIMARY KEY, value FLOAT8 " + declaration + ")");
       // One Snappy literal: the metric m, with a stale marker at 1 ms.
       byte[] request =
           HexFormat.of()
               .parseHex("1e740a1c0a0d0a085f5f6e616d655f5f12016d120b09020000000000f07f1001");
-      TallowClient.retrying(() -> client.withHeader("Content-Encoding", "snappy").post("/api/v1/write?db=declared", request)).orThrow();
+      TallowClient.retrying(() ->
+              client
+                  .withHeader("Content-Encoding", "snappy")
+                  .post("/api/v1/write?db=declared", request))
+          .orThrow();
       assertThat(client.execute("declared", "SELECT * FROM m").rows()).isEmpty();
     }
   }
@@ -317,7 +323,8 @@ prometheus(program, "prometheus", exporter, port)) {
     return server;
   }
 
-  private ServerProcess prometheus(Path program, String database, HttpServer exporter, int port) throws IOException {
+  private ServerProcess prometheus(Path program, String database, HttpServer exporter, int port)
+      throws IOException {
     Path config =
         Files.writeString(
             folder.resolve("prometheus.yml"),
@@ -329,12 +336,12 @@ prometheus(program, "prometheus", exporter, port)) {
                 queue_config: {batch_send_deadline: 100ms}
             """
                 .formatted(exporter.getAddress().getPort(), client.url(), database));
-return run(
-            program,
-            "--config.file=" + config,
-            "--storage.tsdb.path=" + folder.resolve("data"),
-            "--web.listen-address=127.0.0.1:" + port);
-}
+    return run(
+        program,
+        "--config.file=" + config,
+        "--storage.tsdb.path=" + folder.resolve("data"),
+        "--web.listen-address=127.0.0.1:" + port);
+  }
 
   private ServerProcess run(Path program, String... arguments) throws IOException {
     var command = Stream.concat(Stream.of(program.toString()), Stream.of(arguments)).toList();

@@ -62,7 +62,9 @@ class DocumentedSqlTest {
     List<String> statements = statementsOf(name);
     assertThat(statements).isNotEmpty();
     String database = cluster.newDatabase();
-    cluster.http().store(database, "turbines,farm=marge power=817.6\nup,job=farm,instance=a value=1\n");
+    cluster
+        .http()
+        .store(database, "turbines,farm=marge power=817.6\nup,job=farm,instance=a value=1\n");
 
     try (Connection connection = cluster.connect(database);
         Statement session = connection.createStatement()) {

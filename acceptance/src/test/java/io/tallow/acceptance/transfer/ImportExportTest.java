@@ -407,7 +407,8 @@ class ImportExportTest {
     Path file =
         file("doubt.lp", "doubt x=1 1\ndoubt s=\"open\ndoubt x=2 2\nother s=\"\n#4 is hot\"\n");
     assertThatThrownBy(() -> tallow("import", file)).hasMessageContainingAll("line 2:", "cut off");
-    assertThat(client.execute("d", "SELECT * FROM doubt").columnNames()).containsExactly("time", "x");
+    assertThat(client.execute("d", "SELECT * FROM doubt").columnNames())
+        .containsExactly("time", "x");
     assertThat(client.execute("d", "SELECT count(*) FROM doubt").integer(0, 0)).isEqualTo(1);
   }
 
@@ -415,7 +416,9 @@ class ImportExportTest {
   void aTextThatWouldLookCutOffGoesByCsvButNotByLines() throws IOException {
     String text = "time,code\n2026-01-01T00:00:00Z,\"if a\nlet x=\"\n2026-01-02T00:00:00Z,b\n";
     tallow("import", file("code.csv", text), "--table=code");
-    assertThat(all("d", "code").rows()).extracting(List::getLast).containsExactly("if a\nlet x=", "b");
+    assertThat(all("d", "code").rows())
+        .extracting(List::getLast)
+        .containsExactly("if a\nlet x=", "b");
     assertThatThrownBy(() -> tallow("export", folder.resolve("code.lp"), "--table=code"))
         .hasMessageContaining("export as CSV");
   }

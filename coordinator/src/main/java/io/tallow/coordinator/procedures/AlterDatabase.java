@@ -44,9 +44,6 @@ sealed interface AlterDatabase extends Task {
           && options.undropWindow().equals(old.options().undropWindow())) {
         return context.done(new Change.DatabaseSet(altered));
       }
-      if (context.state().version() < MARKS_SINCE) {
-        return context.done(commit(context, altered));
-      }
       ChangeScope pending = LimitUse.between(old.options(), options);
       return context.next(
           new AwaitMarks(altered),
@@ -78,18 +75,15 @@ sealed interface AlterDatabase extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       if (context.expiryTime() == Probe.UNKNOWN_TIME
-          && tablesOf(context, altered.id()).stream().anyMatch(table -> table.ttlCut() != null)) {
+          && (tablesOf(context, altered.id()).stream().anyMatch(table -> table.ttlCut() != null)
+              || !raisedBy(context, altered).isEmpty())) {
         return context.waitForTime();
       }
       return context
           .cuts()
           .beforeChangingAll(
               altered.id(),
-              () ->
-                  context.expiryTime() == Probe.UNKNOWN_TIME
-                          && !raisedBy(context, altered).isEmpty()
-                      ? context.waitForTime()
-                      : context.next(new Publish(altered.id()), commit(context, altered)));
+              () -> context.next(new Publish(altered.id()), commit(context, altered)));
     }
 
     @Override
@@ -131,9 +125,7 @@ sealed interface AlterDatabase extends Task {
                   TtlChange.of(context, table, expiry),
                   Set.of(TableChange.Kind.LIMITS))
               : table.after(TableChange.Kind.LIMITS);
-      changes.add(
-          new Change.TableAltered(
-              next.withEachExpiry(expiry::settled).storableAt(context.state().version())));
+      changes.add(new Change.TableAltered(next.withEachExpiry(expiry::settled)));
     }
     return changes;
   }

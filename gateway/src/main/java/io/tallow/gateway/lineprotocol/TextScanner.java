@@ -143,7 +143,8 @@ final class TextScanner {
 
   /**
    * Finds the end of a line, good or bad. Newlines inside a well-formed string are passed over, or
-   * its text could be taken for further lines. An unclosed quote hides nothing. It may give {@link LineEnds#UNKNOWN}.
+   * its text could be taken for further lines. An unclosed quote hides nothing. It may give {@link
+   * LineEnds#UNKNOWN}.
    */
   int endOfLine(int start, boolean stopAtReturn) {
     boolean inFields = false;

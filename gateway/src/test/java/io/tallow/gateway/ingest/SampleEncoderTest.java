@@ -1,7 +1,7 @@
 package io.tallow.gateway.ingest;
 
-import static org.assertj.core.api.Assertions.entry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -37,7 +37,9 @@ class SampleEncoderTest {
     assertThat(cluster.coordinator.table("up").columns())
         .extracting(Column::name)
         .containsExactly("time", "job", "exported_value", "value");
-    assertThat(cluster.owner.firstValues()).containsExactly(entry(0L, 1.5), entry(MILLISECOND, null), entry(2 * MILLISECOND, Double.NaN));
+    assertThat(cluster.owner.firstValues())
+        .containsExactly(
+            entry(0L, 1.5), entry(MILLISECOND, null), entry(2 * MILLISECOND, Double.NaN));
   }
 
   @Test

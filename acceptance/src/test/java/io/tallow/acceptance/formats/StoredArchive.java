@@ -4,16 +4,11 @@ import static io.tallow.acceptance.formats.StoredProcedures.administer;
 import static java.util.stream.Collectors.joining;
 
 import io.tallow.check.cluster.LocalCluster;
-import io.tallow.client.Pause;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.xerial.snappy.Snappy;
 
 /**
@@ -33,9 +28,6 @@ final class StoredArchive {
   private static final String PULSES =
       "0a270a110a085f5f6e616d655f5f120570756c73650a060a016b120161120210011202100212021003";
 
-  private static final int OBJECT_LENGTH_AT = 28;
-  private static final int VERSION_WITH_DIGEST = 2;
-
   private StoredArchive() {}
 
   static void fill(LocalCluster cluster, Path backups) throws IOException {
@@ -51,7 +43,7 @@ final class StoredArchive {
     client.execute(DATABASE, "TRUNCATE truncated");
     administer(client, "tokens/create?name=readers&db=archive&right=read");
     administer(client, "flush?db=archive");
-    Pause.until("a digest", Duration.ofMinutes(5), () -> hasDigest(cluster.folder()));
+    administer(client, "compact?db=archive");
 
     String incremental = "backup?db=archive&incremental=true&folder=" + backups.resolve("archive");
     administer(client, incremental);
@@ -68,19 +60,5 @@ final class StoredArchive {
     return IntStream.range(from, to)
         .mapToObj(n -> "history,site=a n=%di %1$d000000000\n".formatted(n))
         .collect(joining());
-  }
-
-  /** An object ends its file, and begins with its version. Only a manifest's is ever 2. */
-  private static boolean hasDigest(Path cluster) throws IOException {
-    try (Stream<Path> tree = Files.walk(cluster.resolve("nodes/disk-1/objects"))) {
-      for (Path object : tree.filter(Files::isRegularFile).toList()) {
-        byte[] file = Files.readAllBytes(object);
-        if (file[file.length - ByteBuffer.wrap(file).getInt(OBJECT_LENGTH_AT)]
-            == VERSION_WITH_DIGEST) {
-          return true;
-        }
-      }
-      return false;
-    }
   }
 }

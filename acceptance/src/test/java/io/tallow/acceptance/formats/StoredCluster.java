@@ -58,6 +58,7 @@ final class StoredCluster {
     try (LocalCluster cluster = LocalCluster.start(SHAPE)) {
       Path backups = cluster.folder().resolve("backups");
       StoredArchive.fill(cluster, backups);
+      StoredCorrections.fill(cluster.client(), backups);
       fill(cluster.client());
       pack(cluster, backups, Path.of(arguments[0]));
     }

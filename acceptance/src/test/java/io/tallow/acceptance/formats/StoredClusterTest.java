@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Today's code must open what earlier code stored. If this fails, a stored format has changed. */
 class StoredClusterTest {
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
-  void opensAClusterWhole(int format, @TempDir Path folder) throws IOException {
+  @ValueSource(strings = {"1", "2", "3", "4", "5", "5.1"})
+  void opensAClusterWhole(String format, @TempDir Path folder) throws IOException {
     Path backups = folder.resolve("backups");
     StoredCluster.unpack("cluster-format-" + format + ".zip", folder, backups);
     try (LocalCluster cluster = LocalCluster.start(StoredCluster.SHAPE, folder, 0)) {
@@ -38,7 +38,10 @@ class StoredClusterTest {
       client.store(DATABASE, "meters,site=b total=1u");
       assertThat(client.post("/admin/compact?db=" + DATABASE, new byte[0]).status()).isEqualTo(200);
       assertHoldsEveryRow(client);
-      if (format > 1) {
+      if (format.startsWith("5")) {
+        StoredCorrections.assertHeld(client, backups);
+      }
+      if (!format.equals("1")) {
         assertHoldsTheArchive(client);
         assertRestoresTheArchive(client, backups);
       }

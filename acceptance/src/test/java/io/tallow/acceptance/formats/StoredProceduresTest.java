@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Today's code must finish what each release began, and read its tokens and backups. */
 class StoredProceduresTest {
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
-  void finishesEveryKindOfProcedure(int format, @TempDir Path folder) throws IOException {
+  @ValueSource(strings = {"1", "2", "3", "4", "5", "5.1"})
+  void finishesEveryKindOfProcedure(String format, @TempDir Path folder) throws IOException {
     StoredCluster.unpack("procedures-format-" + format + ".zip", folder, Path.of(BACKUPS));
     try (LocalCluster cluster = LocalCluster.start(StoredProcedures.SHAPE, folder, 0)) {
       TallowClient client = cluster.client();
@@ -51,7 +51,7 @@ class StoredProceduresTest {
       assertThat(client.sql("dropped", "SELECT * FROM fleet").status()).isEqualTo(404);
       client.store("made", "fleet,farm=a power=1");
       assertThat(client.get("/admin/tokens").text()).contains("collectors", "north", "write");
-      if (format > 1) {
+      if (!format.equals("1")) {
         assertLaterKindsFinished(client);
       }
     }

@@ -29,3 +29,5 @@ Materialized views do not follow. Their default is to keep buckets for ever, and
 ## Tests
 
 Without the raise, five of the six cases of `DatabaseTtlTest` failed, and so did `WritePathsTest` with its new statements. With it, `WritePathsTest` passed 700 seeds, and `StatementPairsTest` every pair with the new statement.
+
+On real processes, a new gateway worked with a leader of 0.5.1, and a new leader with a follower of 0.5.1. A leader of 0.5.1 raises no table, and a new gateway then names them all.

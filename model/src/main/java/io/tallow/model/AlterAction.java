@@ -32,6 +32,10 @@ public sealed interface AlterAction {
   @Since(5)
   record SetNotNull(String column, boolean notNull) implements AlterAction {}
 
+  /** Gives the next value of the serial column, which must be past all that it has had. */
+  @Since(6)
+  record RestartSerial(String column, long next) implements AlterAction {}
+
   /**
    * See {@link TableDeclaration.Index}. Without a name, it gets the one that PostgreSQL would
    * choose.

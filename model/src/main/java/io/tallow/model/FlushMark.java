@@ -1,67 +1,171 @@
 package io.tallow.model;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.bytes.ByteSource;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Says that a manifest holds all that was logged under earlier epochs, and all of one epoch before
- * an entry of its owner's log. The coordinator normally knows that, so the mark counts only after
- * an accepted loss. It ends the manifest's contents, where releases before 0.5.1 do not look.
+ * What a manifest says of itself, for coordinators that have lost their record of it: how much of
+ * the log it holds, and under which definitions its columns were written. It counts only after an
+ * accepted loss, and ends the manifest's contents.
  *
- * @param fieldsWithDefaults the ids of the fields that store NULL as a reserved value
+ * @param epoch the manifest holds all that was logged under earlier epochs
+ * @param beforeEntry and all of this epoch before this entry of its owner's log
+ * @param columns the table's, and then those that were dropped, since objects may still hold them
+ * @param completeFrom objects hold no column from this id on that is not listed, or {@link
+ *     #ONLY_DEFAULTS}
  */
-public record FlushMark(long epoch, long beforeEntry, List<Integer> fieldsWithDefaults) {
-  /** The number of fields is added to it, since a mark is found from its end. */
-  private static final long SIGNATURE = 0x9e3d_466c_7573_68b8L;
+public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int completeFrom) {
+  /** Before cluster version 6, a mark lists only the fields that store NULL, and no types. */
+  private static final int ONLY_DEFAULTS = -1;
 
+  /** It lies before all records, and knows no column. */
+  public static final FlushMark NONE = new FlushMark(0, 0, List.of(), ONLY_DEFAULTS);
+
+  // A mark is found from its end, so a signature has its number of ids, or of bytes, added to it.
+  private static final long SIGNATURE_OF_IDS = 0x9e3d_466c_7573_68b8L;
+  private static final long SIGNATURE_OF_FORMS = 0x9e3e_466f_0000_0000L;
   private static final int FIXED_BYTES = 3 * Long.BYTES;
 
-  /** Dropped fields stay listed, since older objects may still hold them. */
-  public FlushMark next(long nextEpoch, long nextEntry, TableSchema table) {
-    Stream<Integer> present =
-        table.columns().stream()
-            .filter(column -> column.declaration().fallback() != null)
-            .map(Column::id);
-    return new FlushMark(
-        nextEpoch,
-        nextEntry,
-        Stream.concat(present, fieldsWithDefaults.stream())
-            .distinct()
-            .limit(TableSchema.MOST_COLUMNS)
-            .toList());
+  private static final int STORES_NULL = 1;
+  private static final int HAS_TYPE = 2;
+
+  /**
+   * All of a column's definition that can change under one id, and that its values depend on.
+   *
+   * @param type a {@linkplain Declaration#ofType declaration of only a type}
+   * @param storesNull whether it stores NULL as a reserved value
+   */
+  public record Form(int id, Declaration type, boolean storesNull) {
+    private static Form of(Column column) {
+      Declaration declared = column.declaration();
+      return new Form(
+          column.id(), Declaration.NONE.withTypeOf(declared), declared.fallback() != null);
+    }
+
+    private void writeTo(ByteSink sink) {
+      boolean hasType = !type.equals(Declaration.NONE);
+      sink.putUnsigned(id);
+      sink.putByte((storesNull ? STORES_NULL : 0) | (hasType ? HAS_TYPE : 0));
+      if (hasType) {
+        byte[] name = type.type() == null ? new byte[0] : type.type().name().getBytes(US_ASCII);
+        sink.putSized(name, 0, name.length);
+        sink.putUnsigned(type.length());
+        sink.putSigned(type.scale());
+      }
+    }
+
+    private static Form readFrom(ByteSource source) {
+      int id = source.getCount();
+      int flags = source.getByte();
+      Declaration type =
+          (flags & HAS_TYPE) == 0
+              ? Declaration.NONE
+              : Declaration.ofType(readType(source), source.getCount(), (int) source.getSigned());
+      return new Form(id, type, (flags & STORES_NULL) != 0);
+    }
+
+    private static Declaration.@Nullable Type readType(ByteSource source) {
+      int length = source.getCount();
+      String name = new String(source.array(), source.skip(length), length, US_ASCII);
+      return name.isEmpty() ? null : Declaration.Type.valueOf(name);
+    }
   }
 
-  /** An empty section gives a mark that lies before all records. */
+  /** For a region that has no objects yet. */
+  public static FlushMark ofEmptyRegion() {
+    return new FlushMark(0, 0, List.of(), 0);
+  }
+
+  public boolean hasTypes() {
+    return completeFrom != ONLY_DEFAULTS;
+  }
+
+  public FlushMark at(long newEpoch, long newEntry) {
+    return new FlushMark(newEpoch, newEntry, columns, completeFrom);
+  }
+
+  /**
+   * The mark of a manifest that was written under this version of the table.
+   *
+   * @param withTypes false for a mark that 0.5.1 can read
+   */
+  public FlushMark under(TableSchema table, boolean withTypes) {
+    Map<Integer, Form> byId = new LinkedHashMap<>();
+    table.columns().forEach(column -> byId.put(column.id(), Form.of(column)));
+    if (hasTypes() || !withTypes) {
+      columns.forEach(form -> byId.putIfAbsent(form.id(), form));
+    }
+    List<Form> all = byId.values().stream().filter(form -> withTypes || form.storesNull).toList();
+    int kept = Math.min(all.size(), TableSchema.MOST_COLUMNS);
+    int complete = hasTypes() ? completeFrom : table.nextColumnId();
+    for (Form forgotten : all.subList(kept, all.size())) {
+      complete = Math.max(complete, forgotten.id() + 1);
+    }
+    return new FlushMark(
+        epoch, beforeEntry, all.subList(0, kept), withTypes ? complete : ONLY_DEFAULTS);
+  }
+
   public static FlushMark of(byte[] section) {
     if (section.length == 0) {
-      return new FlushMark(0, 0, List.of());
+      return NONE;
     }
+    int end = section.length - FIXED_BYTES;
     ByteBuffer bytes = ByteBuffer.wrap(section);
-    List<Integer> fields = new ArrayList<>();
-    while (bytes.remaining() > FIXED_BYTES) {
-      fields.add(bytes.getInt());
+    List<Form> columns = new ArrayList<>();
+    int completeFrom = ONLY_DEFAULTS;
+    if (bytes.getLong(end) == SIGNATURE_OF_FORMS + end) {
+      var source = new ByteSource(section, 0);
+      completeFrom = source.getCount();
+      while (source.position() < end) {
+        columns.add(Form.readFrom(source));
+      }
+    } else {
+      while (bytes.position() < end) {
+        columns.add(new Form(bytes.getInt(), Declaration.NONE, true));
+      }
     }
-    bytes.position(bytes.position() + Long.BYTES);
-    return new FlushMark(bytes.getLong(), bytes.getLong(), fields);
+    bytes.position(end + Long.BYTES);
+    return new FlushMark(bytes.getLong(), bytes.getLong(), columns, completeFrom);
   }
 
   public byte[] toSection() {
-    int count = fieldsWithDefaults.size();
-    ByteBuffer bytes = ByteBuffer.allocate(count * Integer.BYTES + FIXED_BYTES);
-    fieldsWithDefaults.forEach(bytes::putInt);
-    return bytes.putLong(SIGNATURE + count).putLong(epoch).putLong(beforeEntry).array();
+    var forms = new ByteSink(16);
+    if (hasTypes()) {
+      forms.putUnsigned(completeFrom);
+      columns.forEach(form -> form.writeTo(forms));
+    }
+    int length = hasTypes() ? forms.size() : columns.size() * Integer.BYTES;
+    ByteBuffer bytes = ByteBuffer.allocate(length + FIXED_BYTES);
+    if (hasTypes()) {
+      bytes.put(forms.array(), 0, length).putLong(SIGNATURE_OF_FORMS + length);
+    } else {
+      columns.forEach(form -> bytes.putInt(form.id()));
+      bytes.putLong(SIGNATURE_OF_IDS + columns.size());
+    }
+    return bytes.putLong(epoch).putLong(beforeEntry).array();
   }
 
   /** Returns the mark that lies before an encoded manifest's checksum, or no bytes. */
   public static byte[] sectionIn(byte[] manifest) {
     int end = manifest.length - Long.BYTES;
-    int signature = end - FIXED_BYTES;
-    long count = signature > 0 ? ByteBuffer.wrap(manifest).getLong(signature) - SIGNATURE : -1;
-    return count >= 0 && count <= TableSchema.MOST_COLUMNS
-        ? Arrays.copyOfRange(manifest, signature - (int) count * Integer.BYTES, end)
+    int fixed = end - FIXED_BYTES;
+    long signature = fixed > 0 ? ByteBuffer.wrap(manifest).getLong(fixed) : 0;
+    long ids = signature - SIGNATURE_OF_IDS;
+    long length =
+        ids >= 0 && ids <= TableSchema.MOST_COLUMNS
+            ? ids * Integer.BYTES
+            : signature - SIGNATURE_OF_FORMS;
+    return length >= 0 && length < fixed
+        ? Arrays.copyOfRange(manifest, fixed - (int) length, end)
         : new byte[0];
   }
 }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyName null if the primary key was given no name
  * @param lastSerial the greatest value that its serial column has had
- * @param serialInDoubt its rows may have greater values, since the catalog has lost changes
+ * @param serialInDoubt it may have had greater values, since the catalog has lost changes. None is
+ *     generated until the column is restarted.
  * @param ttlOrigin null if no TTL was set, or if it was set before origins were recorded. It is a
  *     hint, so that a backup which has it restores at any cluster version.
  */
@@ -45,10 +46,13 @@ public record TableDeclaration(
     return new TableDeclaration(comment, keyName, others, lastSerial, serialInDoubt, ttlOrigin);
   }
 
-  /** The value must be no less than any in the table's rows. */
   public TableDeclaration withSerialPast(long value) {
     return new TableDeclaration(
-        comment, keyName, indexes, Math.max(lastSerial, value), false, ttlOrigin);
+        comment, keyName, indexes, Math.max(lastSerial, value), serialInDoubt, ttlOrigin);
+  }
+
+  public TableDeclaration withNextSerial(long next) {
+    return new TableDeclaration(comment, keyName, indexes, next - 1, false, ttlOrigin);
   }
 
   public TableDeclaration withSerialInDoubt() {

@@ -471,7 +471,7 @@ public record TableSchema(
 
   /**
    * Returns a version far ahead, which no earlier plan suits and whose new columns get later ids.
-   * Its next serial value must be found from its rows.
+   * Its next serial value is unknown.
    */
   public TableSchema skipping(long versions, int columnIds) {
     return new TableSchema(

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After an accepted loss, a region replays just the records that its newest manifest lacks. */
 final class LostFlushTest {
@@ -35,7 +34,7 @@ final class LostFlushTest {
   @ParameterizedTest
   @EnumSource
   void rowsWithoutAnIdUndoNoCorrection(Also also) throws IOException {
-    start(Duration.ofHours(1), 5);
+    start(Duration.ofHours(1), 6);
     sql("CREATE TABLE farms (id SERIAL PRIMARY KEY, name TEXT UNIQUE, mw BIGINT)");
     sql("INSERT INTO farms VALUES (1, 'north', 10), (2, 'south', 10)");
     Runnable loseLaterEntries = stage.consensus.rollBackLater();
@@ -57,24 +56,28 @@ final class LostFlushTest {
         .isEqualTo("[[2, south, 20], [3, north, 30]]");
   }
 
+  /** Nothing tells how much of the log it holds, so a replay could undo its corrections. */
   @ParameterizedTest
   @CsvSource({
+    "false, NOTHING",
     "true, NOTHING",
     "true, SPLIT_BEFORE_THE_CORRECTIONS",
     "true, SPLIT_AFTER_THEM",
     "false, SPLIT_AFTER_THEM"
   })
-  void aManifestWithoutAMarkKeepsItsCorrections(boolean hasIds, Also also) throws IOException {
-    start(Duration.ofHours(1), 5);
+  void aLostManifestWithoutAMarkIsRefused(boolean hasIds, Also also) throws IOException {
+    start(Duration.ofHours(1), 6);
     stage.cluster.omitFlushMarks();
     sql(
         hasIds
             ? "CREATE TABLE farms (time TIMESTAMPTZ, k TEXT, id INTEGER, PRIMARY KEY (k, time))"
             : "CREATE TABLE farms (built TIMESTAMPTZ, k TEXT PRIMARY KEY, id INTEGER UNIQUE)");
     sql("INSERT INTO farms VALUES (now(), 'deleted', 1)");
+    sql("CREATE TABLE unflushed_since (id INTEGER PRIMARY KEY)");
+    sql("INSERT INTO unflushed_since VALUES (1), (2)");
+    sql("DELETE FROM unflushed_since WHERE id = 1");
     Runnable loseLaterEntries = stage.consensus.rollBackLater();
-    // The region forgets that batch's id, and remembers the next one's.
-    stage.world.runFor(Duration.ofSeconds(15));
+    sql("INSERT INTO unflushed_since VALUES (3)");
     sql("INSERT INTO farms VALUES (now(), 'updated', 2)");
     if (also == Also.SPLIT_BEFORE_THE_CORRECTIONS) {
       split();
@@ -90,21 +93,22 @@ final class LostFlushTest {
     stage.acceptLoss(stage.leader(), loseLaterEntries);
     stage.world.runFor(Duration.ofSeconds(15));
 
-    assertThat(sql("SELECT id FROM farms ORDER BY id")).isEqualTo("[[3], [20]]");
+    assertThat(sql("SELECT id FROM unflushed_since ORDER BY id")).isEqualTo("[[2], [3]]");
+    assertRefused("farms");
+    sql("TRUNCATE farms");
+    sql("INSERT INTO farms VALUES (now(), 'reloaded', 4)");
+    assertThat(sql("SELECT id FROM farms")).isEqualTo("[[4]]");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "nothing tells whether the manifest holds a block's rows",
-      withExceptions = AssertionError.class)
-  void aManifestWithoutAMarkKeepsItsCorrectionsOfRowsWithoutAnId() throws IOException {
-    aManifestWithoutAMarkKeepsItsCorrections(false, Also.NOTHING);
+  private void assertRefused(String table) {
+    assertThat(stage.await(client.sql(DATABASE, "SELECT count(*) FROM " + table)).error())
+        .contains("could not prove", table, "backup");
   }
 
   @ParameterizedTest
   @EnumSource
   void aNullStaysNullThoughItsFieldsDefaultIsLost(Also also) throws IOException {
-    start(Duration.ofHours(1), 5);
+    start(Duration.ofHours(1), 6);
     sql("CREATE TABLE farms (id INTEGER PRIMARY KEY, name TEXT, mw BIGINT)");
     sql("INSERT INTO farms VALUES (1, 'north', 10), (2, 'south', 10)");
     Runnable loseLaterEntries = stage.consensus.rollBackLater();
@@ -129,7 +133,7 @@ final class LostFlushTest {
   @ParameterizedTest
   @ValueSource(strings = {"id INTEGER PRIMARY KEY", "id INTEGER", "id SERIAL PRIMARY KEY"})
   void soDoesOneThatWasInserted(String id) throws IOException {
-    start(Duration.ofHours(1), 5);
+    start(Duration.ofHours(1), 6);
     sql("CREATE TABLE farms (%s, mw BIGINT)".formatted(id));
     Runnable loseLaterEntries = stage.consensus.rollBackLater();
     sql("ALTER TABLE farms ALTER mw SET DEFAULT 5");
@@ -144,7 +148,7 @@ final class LostFlushTest {
 
   @Test
   void aNullStaysNullThoughTheDropOfItsFieldIsLostToo() throws IOException {
-    start(Duration.ofHours(1), 5);
+    start(Duration.ofHours(1), 6);
     sql("CREATE TABLE farms (id INTEGER PRIMARY KEY, name TEXT, mw BIGINT)");
     sql("INSERT INTO farms VALUES (1, 'north', 10)");
     Runnable loseLaterEntries = stage.consensus.rollBackLater();
@@ -162,7 +166,7 @@ final class LostFlushTest {
 
   @Test
   void aMendedFieldShowsNoValueOfALostColumn() throws IOException {
-    start(Duration.ofHours(1), 5);
+    start(Duration.ofHours(1), 6);
     sql("CREATE TABLE farms (id SERIAL PRIMARY KEY, mw BIGINT)");
     Runnable loseLaterEntries = stage.consensus.rollBackLater();
     sql("ALTER TABLE farms ADD rpm BIGINT");
@@ -179,48 +183,159 @@ final class LostFlushTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the salvage mends no field that a view reads",
-      withExceptions = AssertionError.class)
   void aNullStaysNullThoughTheDropOfItsViewIsLostToo() throws IOException {
-    assertThat(
-            valueAfterLosing(
-                "DROP MATERIALIZED VIEW v",
-                "ALTER TABLE t ALTER n SET DEFAULT 5",
-                "UPDATE t SET n = NULL"))
-        .isIn("[[1]]", "[[null]]");
+    loseUnderAView("ALTER TABLE t ALTER n SET DEFAULT 5", "UPDATE t SET n = NULL");
+
+    assertThat(sql("SELECT n FROM t")).isEqualTo("[[null]]");
+    assertThat(client.decide(DATABASE, "SELECT * FROM v").error()).contains("does not exist");
+    assertThat(sql("SELECT * FROM of_keys")).isEqualTo("[[a]]");
   }
 
   @Test
-  @ExpectedToFail(value = "no manifest records a type", withExceptions = AssertionError.class)
   void aValueFitsItsTypeThoughAWideningIsLost() throws IOException {
-    assertThat(
-            valueAfterLosing(
-                "DROP MATERIALIZED VIEW v",
-                "ALTER TABLE t ALTER n TYPE BIGINT",
-                "UPDATE t SET n = 5000000000"))
-        .isNotEqualTo("[[5000000000]]");
+    loseUnderAView("ALTER TABLE t ALTER n TYPE BIGINT", "UPDATE t SET n = 5000000000");
+
+    assertThat(sql("SELECT n FROM t")).isEqualTo("[[5000000000]]");
+    assertThat(typeOf("t", "n")).isEqualTo("[[bigint]]");
+    assertThat(client.decide(DATABASE, "SELECT * FROM above").error()).contains("does not exist");
+    sql(SqlStage.viewWithTtl("none"));
+    assertThat(sql("SELECT n FROM v")).isEqualTo("[[5000000000]]");
   }
 
-  private String valueAfterLosing(String... statements) throws IOException {
-    start(Duration.ofHours(1), 5);
+  private void loseUnderAView(String... statements) throws IOException {
+    start(Duration.ofHours(1), 6);
     sql("CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n INTEGER, PRIMARY KEY (k, time))");
     sql(SqlStage.viewWithTtl("none"));
+    sql("CREATE VIEW above AS SELECT * FROM v");
+    sql("CREATE VIEW of_keys AS SELECT k FROM t");
     sql(SqlStage.days(1, 1));
     Runnable loseLaterEntries = stage.consensus.rollBackLater();
-    for (String statement : statements) {
+    sql("DROP MATERIALIZED VIEW v CASCADE");
+    lose(loseLaterEntries, statements);
+  }
+
+  /** A flushed value brings its type back. One that is only in the log is lost with the type. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          n SMALLINT                 | INTEGER        | 70000    | smallint          | integer
+          n VARCHAR(2)               | TEXT           | longer   | character varying | text
+          n NUMERIC(3, 1)            | NUMERIC(8, 1)  | 12345.6  | numeric           | numeric
+          n INTEGER, PRIMARY KEY (n) | TEXT           | nonumber | integer           | text
+          """)
+  void noValueExceedsItsType(String column, String wider, String value, String before, String after)
+      throws IOException {
+    start(Duration.ofHours(1), 6);
+    for (String table : List.of("flushed", "logged")) {
+      sql("CREATE TABLE %s (note TEXT, %s)".formatted(table, column));
+      sql("INSERT INTO %s VALUES ('old', '1')".formatted(table));
+    }
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    for (String table : List.of("flushed", "logged")) {
+      sql("ALTER TABLE %s ALTER n TYPE %s".formatted(table, wider));
+      sql("INSERT INTO %s VALUES ('fits', '2'), ('wide', '%s')".formatted(table, value));
+    }
+    lose(loseLaterEntries, "DELETE FROM flushed WHERE note = 'old'");
+
+    assertThat(sql("SELECT n::text FROM flushed WHERE note = 'wide'"))
+        .isEqualTo("[[" + value + "]]");
+    assertThat(typeOf("flushed", "n")).isEqualTo("[[" + after + "]]");
+    assertThat(sql("SELECT note FROM logged ORDER BY 1")).isEqualTo("[[fits], [old]]");
+    assertThat(typeOf("logged", "n")).isEqualTo("[[" + before + "]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneOfAFieldThatWasThenDropped(boolean flushedBefore) throws IOException {
+    start(Duration.ofHours(1), 6);
+    sql("CREATE TABLE farms (id TEXT PRIMARY KEY, name TEXT, mw INTEGER)");
+    sql("INSERT INTO farms VALUES ('a', 'north', 1)");
+    lose(
+        stage.consensus.rollBackLater(),
+        "ALTER TABLE farms ALTER mw TYPE BIGINT",
+        "INSERT INTO farms VALUES ('b', 'south', 5000000000)",
+        flushedBefore ? "DELETE FROM farms WHERE id = 'a'" : "SELECT 1",
+        "ALTER TABLE farms DROP mw",
+        "UPDATE farms SET name = 'west'");
+
+    assertThat(sql("SELECT mw FROM farms WHERE id = 'b'") + typeOf("farms", "mw"))
+        .isEqualTo(flushedBefore ? "[[5000000000]][[bigint]]" : "[[null]][[integer]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE", "TRUNCATE"})
+  void norOneOfATableThatIsBroughtBackAgain(String removal) throws IOException {
+    start(Duration.ofHours(1), 6);
+    sql("CREATE TABLE farms (id TEXT PRIMARY KEY, mw INTEGER, name TEXT)");
+    sql("INSERT INTO farms VALUES ('a', 1, 'north')");
+    sql(removal + " farms");
+    stage.world.runFor(Duration.ofSeconds(15));
+    lose(
+        stage.consensus.rollBackLater(),
+        "UNDROP TABLE farms",
+        "ALTER TABLE farms ALTER mw TYPE BIGINT, ALTER name SET DEFAULT 'new'",
+        "UPDATE farms SET mw = 5000000000, name = NULL");
+
+    sql("UNDROP TABLE farms");
+    assertThat(sql("SELECT mw, name FROM farms")).isEqualTo("[[5000000000, null]]");
+    assertThat(typeOf("farms", "mw")).isEqualTo("[[bigint]]");
+  }
+
+  /** Turning version 6 on has an idle region record its types, which proves its table too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void beforeVersion6OnlyATableThatMayHaveBeenWidenedIsRefused(boolean turnedOn)
+      throws IOException {
+    start(Duration.ofMinutes(1), 5);
+    sql("CREATE TABLE plain (id TEXT PRIMARY KEY, mw BIGINT)");
+    sql("CREATE TABLE narrow (id TEXT PRIMARY KEY, mw INTEGER)");
+    sql("INSERT INTO plain VALUES ('a', 1)");
+    sql("INSERT INTO narrow VALUES ('a', 1)");
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    sql("ALTER TABLE plain ALTER mw SET DEFAULT 5");
+    sql("UPDATE plain SET mw = NULL");
+    sql("ALTER TABLE narrow ALTER mw TYPE BIGINT");
+    sql("UPDATE narrow SET mw = 5000000000");
+    stage.cluster.restartAs(stage.leader(), VersionRange.OF_THIS_BUILD);
+    stage.world.runFor(Duration.ofSeconds(5));
+    if (turnedOn) {
+      stage.await(stage.ask(new AdminRequest.RaiseVersion(6)));
+    }
+    stage.world.runFor(Duration.ofMinutes(2));
+    lose(loseLaterEntries);
+
+    assertThat(stage.state().version()).isEqualTo(6);
+    assertThat(sql("SELECT mw FROM plain")).isEqualTo("[[null]]");
+    if (turnedOn) {
+      assertThat(sql("SELECT mw FROM narrow") + typeOf("narrow", "mw"))
+          .isEqualTo("[[5000000000]][[bigint]]");
+    } else {
+      assertRefused("narrow");
+      sql("DROP TABLE narrow");
+    }
+  }
+
+  private String typeOf(String table, String column) {
+    return sql(
+        "SELECT data_type FROM information_schema.columns WHERE table_name = '%s' AND column_name = '%s'"
+            .formatted(table, column));
+  }
+
+  private void lose(Runnable loseLaterEntries, String... lastStatements) throws IOException {
+    for (String statement : lastStatements) {
       sql(statement);
     }
     stage.world.runFor(Duration.ofSeconds(5));
     stage.acceptLoss(stage.leader(), loseLaterEntries);
     stage.world.runFor(Duration.ofSeconds(15));
-    return sql("SELECT n FROM t");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"await_regions", "commit"})
   void gatewaysLearnOfATableThatTheOlderFolderWasCreating(String step) throws IOException {
-    start(Duration.ofHours(1), 5);
+    start(Duration.ofHours(1), 6);
     stage.hold(step, true);
     var _ = client.sql(DATABASE, "CREATE TABLE farms (id INTEGER PRIMARY KEY)");
     stage.until("it is held", () -> stage.isAt("create_table", step));
@@ -242,7 +357,7 @@ final class LostFlushTest {
 
   @Test
   void anHeirShowsNoRowsThatTheNextOwnerWouldLack() throws IOException {
-    start(Duration.ofHours(1), 5);
+    start(Duration.ofHours(1), 6);
     sql("CREATE TABLE farms (time TIMESTAMPTZ, k TEXT, PRIMARY KEY (k, time)) WITH (regions = 4)");
     String insert = "INSERT INTO farms SELECT now(), 'k' || g FROM generate_series(1, 100) g";
     sql(insert);
@@ -270,7 +385,7 @@ final class LostFlushTest {
 
   @Test
   void aTrimmedLogIsReplayedThoughItsFailoverEndsBeforeTheSalvage() throws IOException {
-    start(Duration.ofMinutes(1), 5);
+    start(Duration.ofMinutes(1), 6);
     sql("CREATE TABLE farms (id INTEGER PRIMARY KEY)");
     sql("INSERT INTO farms VALUES (1), (2)");
     Runnable loseLaterEntries = stage.consensus.rollBackLater();

@@ -95,7 +95,12 @@ final class LostPromiseTest {
     stage.acceptLoss(coordinators, loseLaterEntries);
     stage.world.runFor(Duration.ofSeconds(15));
 
-    var rows = client.decide(DATABASE, "SELECT v FROM t").rows();
+    var answer = client.decide(DATABASE, "SELECT v FROM t");
+    if (omitsMarks) {
+      assertThat(answer.error()).contains("could not prove");
+      return;
+    }
+    var rows = answer.rows();
     assertThat(IntStream.range(0, rows.size()).mapToObj(row -> rows.integer(row, 0)))
         .doesNotHaveDuplicates()
         .allMatch(value -> lost != Lost.AFTER_FLUSHES || value % 2 == 0)
@@ -106,7 +111,7 @@ final class LostPromiseTest {
 
   @ParameterizedTest
   @EnumSource
-  void soDoTheyUnderManifestsOfTheReleaseBefore(Lost lost) throws IOException {
+  void aSplitUnderManifestsWithoutMarksIsRefused(Lost lost) throws IOException {
     omitsMarks = true;
     allRowsThatTheFirstOwnerTookStay(true, Copied.BEFORE, lost);
   }

@@ -2,19 +2,21 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A lone coordinator goes on from an older folder, while the other nodes keep running. */
+/** A lone coordinator goes on from an older folder, while storage nodes and gateways run on. */
 final class SalvageTest {
   private static final String DATABASE = "south";
 
@@ -35,7 +37,7 @@ final class SalvageTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void rowsAreFoundOnDisksThatTheFolderDoesNotKnow(boolean restarted) throws IOException {
+  void rowsAreFoundOnDisksThatTheFolderDoesNotKnow(boolean late) throws IOException {
     List<Machine> known = stage.cluster.machines(Role.DISK);
     for (int host = 5; host <= 8; host++) {
       stage.cluster.addDisk("disk-" + host, "host-" + host);
@@ -47,13 +49,13 @@ final class SalvageTest {
     write("t v=2i 2");
     sql("INSERT INTO young (name) VALUES ('a')");
     stage.world.runFor(Duration.ofSeconds(45));
+
+    acceptTheLoss();
     for (Machine disk : stage.cluster.machines(Role.DISK)) {
-      if (restarted && !known.contains(disk)) {
+      if (late && !known.contains(disk)) {
         stage.killForAWhile(disk, Duration.ofSeconds(3));
       }
     }
-
-    acceptTheLoss();
     stage.world.runFor(Duration.ofSeconds(15));
 
     assertThat(sql("SELECT name FROM young")).isEqualTo("[[a]]");
@@ -72,6 +74,46 @@ final class SalvageTest {
     stage.world.runFor(Duration.ofSeconds(40));
     write("t v=3i 3");
     assertThat(sql("SELECT v FROM t WHERE v = 3")).isEqualTo("[[3]]");
+  }
+
+  /** An operator who has left a disk node running is told so, and restarts it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 4})
+  void everyWriteThatIsAcknowledgedAfterTheAcceptanceStays(int leftRunning) throws IOException {
+    moveTheRegionAndWrite();
+    List<Machine> disks = stage.cluster.machines(Role.DISK);
+    disks.subList(leftRunning, disks.size()).forEach(Machine::kill);
+    stage.acceptLossBesideRunningDisks(List.of(coordinator), loseLaterEntries);
+    disks.forEach(stage.cluster::bootIfDown);
+    List<Long> acknowledged = writeForSeconds(10, 15);
+
+    if (!stage.cluster.refusals.isEmpty()) {
+      assertThat(stage.cluster.refusals).singleElement().asString().contains("disk-1");
+      assertThat(stage.state().index()).as("nothing is skipped").isLessThan(1_000_000);
+      coordinator.kill();
+      disks.forEach(Machine::kill);
+      stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+      acknowledged = writeForSeconds(1000, 15);
+    }
+
+    assertThat(acknowledged).isNotEmpty();
+    assertThat(sql("SELECT count(*) FROM t WHERE v >= " + Collections.min(acknowledged)))
+        .isEqualTo("[[" + acknowledged.size() + "]]");
+    assertThat(stage.cluster.refusals).hasSize(Math.min(leftRunning, 1));
+    assertThat(coordinator.volume().paths()).doesNotContain(Consensus.ACCEPT_LOSS);
+  }
+
+  /** Each write waits for the one before. */
+  private List<Long> writeForSeconds(long firstValue, int seconds) {
+    List<Long> acknowledged = new ArrayList<>();
+    long end = stage.world.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+    for (long v = firstValue; stage.world.nanoTime() < end; v++) {
+      if (stage.await(client.write(DATABASE, "t v=%di %d".formatted(v, v))).succeeded()) {
+        acknowledged.add(v);
+      }
+      stage.world.runFor(Duration.ofMillis(100));
+    }
+    return acknowledged;
   }
 
   @Test
@@ -93,36 +135,62 @@ final class SalvageTest {
 
   @Test
   void aSerialColumnGoesOnAfterRowsThatAreUndropped() throws IOException {
-    // The values that follow those of a reload after the loss.
-    sql("INSERT INTO young (id, name) VALUES (268435457, 'a'), (268435458, 'b')");
+    sql("INSERT INTO young (id, name) VALUES (11, 'a'), (12, 'b')");
     stage.world.runFor(Duration.ofSeconds(5));
     acceptTheLoss();
     stage.world.runFor(Duration.ofSeconds(15));
 
     sql("TRUNCATE young");
+    sql("ALTER TABLE young ALTER id RESTART WITH 10");
     sql("INSERT INTO young (name) VALUES ('reloaded')");
-    assertThat(sql("SELECT id FROM young")).isEqualTo("[[268435456]]");
+    assertThat(sql("SELECT id FROM young")).isEqualTo("[[10]]");
     sql("TRUNCATE young");
     sql("UNDROP TABLE young AS reloaded");
     sql("UNDROP TABLE young");
+    assertThat(errorOf("INSERT INTO young (name) VALUES ('c')")).contains("RESTART WITH", "12");
+    sql("ALTER TABLE young ALTER id RESTART WITH 13");
     sql("INSERT INTO young (name) VALUES ('c')");
 
     assertThat(sql("SELECT name FROM young ORDER BY id")).isEqualTo("[[a], [b], [c]]");
   }
 
+  /** Only the lost catalog knew the value of a row that is deleted. */
   @Test
-  @ExpectedToFail(
-      value = "only the lost catalog knew the value",
-      withExceptions = AssertionError.class)
-  void aDeletedRowsSerialValueBeyondTheGapIsNotUsedAgain() throws IOException {
-    sql("INSERT INTO young (id, name) VALUES (268435455, 'last in the gap')");
-    String given = sql("INSERT INTO young (name) VALUES ('gone') RETURNING id");
-    sql("DELETE FROM young WHERE id > 0");
+  void noSerialValueIsGivenOutUntilTheOperatorNamesTheNext() throws IOException {
+    sql("INSERT INTO young (id, name) VALUES (7, 'kept'), (268435455, 'large')");
+    sql("INSERT INTO young (name) VALUES ('gone')");
+    sql("DELETE FROM young WHERE id > 7");
     stage.world.runFor(Duration.ofSeconds(5));
     acceptTheLoss();
     stage.world.runFor(Duration.ofSeconds(15));
 
-    assertThat(sql("INSERT INTO young (name) VALUES ('new') RETURNING id")).isNotEqualTo(given);
+    String insert = "INSERT INTO young (name) VALUES ('new') RETURNING id";
+    assertThat(errorOf(insert)).contains("ALTER TABLE young ALTER id RESTART WITH");
+    assertThat(errorOf("ALTER TABLE young ALTER id RESTART WITH 7")).contains("above 7");
+    sql("INSERT INTO young (id, name) VALUES (8, 'given')");
+    assertThat(errorOf("INSERT INTO young VALUES (9, 'with'), (DEFAULT, 'without')"))
+        .contains("RESTART WITH");
+    sql("ALTER TABLE young ALTER COLUMN id RESTART WITH 300000000");
+
+    assertThat(sql(insert)).isEqualTo("[[300000000]]");
+    assertThat(sql("SELECT name FROM young ORDER BY id")).isEqualTo("[[kept], [given], [new]]");
+  }
+
+  @Test
+  void aSerialColumnRestartsOnlyAheadAndWithinItsType() {
+    sql("ALTER TABLE young ALTER id RESTART 5");
+    assertThat(sql("INSERT INTO young (name) VALUES ('a') RETURNING id")).isEqualTo("[[5]]");
+    sql("DELETE FROM young WHERE id = 5");
+
+    assertThat(errorOf("ALTER TABLE young ALTER id RESTART WITH 5")).contains("above 5");
+    assertThat(errorOf("ALTER TABLE young ALTER id RESTART WITH 3000000000")).contains("range");
+    assertThat(errorOf("ALTER TABLE young ALTER name RESTART WITH 9")).contains("not a serial");
+    assertThat(errorOf("ALTER TABLE young ALTER id RESTART")).isNotEmpty();
+    assertThat(sql("INSERT INTO young (name) VALUES ('b') RETURNING id")).isEqualTo("[[6]]");
+  }
+
+  private String errorOf(String statement) {
+    return client.decide(DATABASE, statement).error();
   }
 
   private void moveTheRegionAndWrite() {

@@ -73,6 +73,7 @@ final class SampleDatabase {
           "ALTER TABLE assets ALTER m SET NOT NULL",
           "ALTER TABLE assets ADD UNIQUE (n)",
           "ALTER TABLE farms DROP CONSTRAINT one_name",
+          "ALTER TABLE farms ALTER id RESTART WITH 3",
           "COMMENT ON TABLE t IS 'telemetry'",
           "ALTER TABLE t SET (ttl = '30 minutes')",
           "ALTER TABLE t SET (ttl = '1 day')",

@@ -49,6 +49,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,6 +101,9 @@ final class SimulatedCluster {
   private CompletableFuture<Void> releaseOfRequests = new CompletableFuture<>();
 
   private record Node(String name, Role role, String host) {}
+
+  /** Why coordinators would have exited. */
+  final List<String> refusals = new ArrayList<>();
 
   final World world;
   private final IdealConsensus consensus;
@@ -421,6 +425,7 @@ final class SimulatedCluster {
         if (inNewPlaces) {
           coordinator.takeForACopy();
         }
+        coordinator.failure().thenAccept(reason -> refusals.add(reason.getMessage()));
         coordinator.start();
       }
       case ARBITER -> throw new IllegalArgumentException("the ideal log has no arbiter");

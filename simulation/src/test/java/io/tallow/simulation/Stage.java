@@ -259,12 +259,20 @@ final class Stage {
         });
   }
 
-  /** Restarts a lone coordinator from {@link IdealConsensus#rollBackLater}. */
+  /** Restarts a lone coordinator from {@link IdealConsensus#rollBackLater}, and the disk nodes. */
   void acceptLoss(Machine coordinator, Runnable loseLaterEntries) throws IOException {
     acceptLoss(List.of(coordinator), loseLaterEntries);
   }
 
   void acceptLoss(List<Machine> coordinators, Runnable loseLaterEntries) throws IOException {
+    List<Machine> disks = cluster.machines(Role.DISK).stream().filter(Machine::isRunning).toList();
+    disks.forEach(Machine::kill);
+    acceptLossBesideRunningDisks(coordinators, loseLaterEntries);
+    disks.forEach(cluster::bootIfDown);
+  }
+
+  void acceptLossBesideRunningDisks(List<Machine> coordinators, Runnable loseLaterEntries)
+      throws IOException {
     coordinators.forEach(Machine::kill);
     // The catalog goes back, which the usual checks would report.
     consensus.afterEachCommit(() -> {});

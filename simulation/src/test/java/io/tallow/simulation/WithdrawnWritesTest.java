@@ -84,7 +84,8 @@ final class WithdrawnWritesTest {
     failAWriteThatOneDiskStores();
     assertThatTheSumIs(1);
 
-    (allRestart ? stage.cluster.machines() : List.of(coordinator)).forEach(Machine::losePower);
+    (allRestart ? stage.cluster.machines() : disks()).forEach(Machine::losePower);
+    coordinator.losePower();
     makeRoom();
     // The catalog goes back, which the usual checks would report.
     stage.consensus.afterEachCommit(() -> {});
@@ -112,11 +113,45 @@ final class WithdrawnWritesTest {
     assertThatTheSumIs(1);
   }
 
+  /** A disk may yet find the entry, so without a note no query may miss it. */
   @Test
-  void queriesGoOnUnderThreeCoordinatorsThoughNoDiskCanSync() {
+  void nothingIsWithdrawnWhileNoDiskCanSyncTheNote() throws IOException {
+    startWithOneRow(_ -> {});
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    Machine keeper = firstReplica();
+    fillAllBut(keeper);
+    var write = client.write(DATABASE, "t v=10i 2");
+    stage.world.runFor(Duration.ofMillis(500));
+    fill(keeper);
+    assertThat(stage.await(write).status()).isEqualTo(503);
+    Answer meanwhile = stage.await(client.sql(DATABASE, "SELECT sum(v)::bigint FROM t"));
+
+    stage.cluster.machines().forEach(Machine::losePower);
+    makeRoom();
+    // A loss of power may keep a file that was never synced. Here it keeps none.
+    for (Machine disk : disks()) {
+      List.copyOf(disk.volume().paths()).stream()
+          .filter(path -> path.startsWith("withdrawn-"))
+          .forEach(disk.volume()::delete);
+    }
+    stage.acceptLoss(stage.cluster.machines(Role.COORDINATOR), loseLaterEntries);
+    // With one replica silent, the seal must count the one that has the entry.
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    disks().stream().filter(disk -> !disk.equals(keeper)).findFirst().orElseThrow().kill();
+    stage.world.runFor(Duration.ofSeconds(50));
+
+    assertThatTheSumIs(meanwhile.succeeded() ? meanwhile.rows().integer(0, 0) : 11);
+  }
+
+  @Test
+  void queriesGoOnOnceOneDiskCanSyncIt() {
     startWithOneRow(_ -> {});
     disks().forEach(WithdrawnWritesTest::fill);
     assertThat(stage.await(client.write(DATABASE, "t v=10i 2")).status()).isEqualTo(503);
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(hasWithdrawn()).isFalse();
+
+    firstReplica().volume().beforeEachSync(() -> {});
     assertThatTheSumIs(1);
   }
 
@@ -187,9 +222,13 @@ final class WithdrawnWritesTest {
   }
 
   private void failAWriteThatOneDiskStores() {
-    Segment open = stage.state().leases().get(region().lease()).lastSegment();
-    fillAllBut(stage.world.machine(open.replicas().getFirst().name()));
+    fillAllBut(firstReplica());
     assertThat(stage.await(client.write(DATABASE, "t v=10i 2")).status()).isEqualTo(503);
+  }
+
+  private Machine firstReplica() {
+    Segment open = stage.state().leases().get(region().lease()).lastSegment();
+    return stage.world.machine(open.replicas().getFirst().name());
   }
 
   private void makeRoomBeforeTheOwnerHears() {

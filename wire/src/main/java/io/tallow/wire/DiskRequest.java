@@ -230,7 +230,13 @@ public sealed interface DiskRequest<R> extends Request<R> {
   @Since(4)
   record TakeStock(@Nullable String to) implements DiskRequest<Stock>, Addressed {}
 
+  /**
+   * What a disk node holds.
+   *
+   * @param isFenced it has served no log since it started, and will serve none until it has duties
+   */
   record Stock(
+      @Since(value = 6, hint = true) boolean isFenced,
       List<HeldLog> logs,
       List<Listing> folders,
       @Since(value = 5, hint = true) @Nullable List<Withdrawal> withdrawals) {}

@@ -1,11 +1,13 @@
 package io.tallow.wire;
 
 import io.tallow.model.ChangeScope;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableChange;
 import io.tallow.model.TableChange.Kind;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,9 @@ public record RegionSpec(
     @Since(value = 3, hint = true) @Nullable ChangeScope pending,
     @Since(value = 5, hint = true) long undropWindowNanos,
     @Since(Successor.SINCE) @Nullable Succession succession) {
+  /** The manifest of a region whose rows the disks could not prove after an accepted loss. */
+  public static final ObjectName REFUSED = new ObjectName(0, 0);
+
   /**
    * Who is certain to get a region's rows once it is released. The region's manifest is final.
    *
@@ -67,6 +72,17 @@ public record RegionSpec(
     this(
         regionId, epoch, index, goal, range, schema, mark, placement, manifest, replay, heir, null,
         0, null);
+  }
+
+  public boolean isRefused() {
+    return REFUSED.equals(manifest);
+  }
+
+  public static TallowException refusalOf(String table) {
+    return new TallowException(
+        ErrorCode.CORRUPT,
+        "after accept-loss, the disks could not prove the rows of table \"%s\"; TRUNCATE or DROP it, and restore its rows from a backup"
+            .formatted(table));
   }
 
   public RegionSpec with(TableSchema table) {

@@ -111,6 +111,7 @@ public final class Reports {
    * @param state open, opening, releasing, failing_over, or unavailable while its owner is silent
    *     or cannot write
    * @param schemaVersion the table's version, which an open region has unless a change is pending
+   * @param isRefused it stays opening, since an accepted loss could not prove its rows
    */
   public record Region(
       String database,
@@ -122,7 +123,8 @@ public final class Reports {
       KeyRange range,
       long schemaVersion,
       boolean changePending,
-      List<String> disks) {
+      List<String> disks,
+      @Since(value = 6, hint = true) boolean isRefused) {
     private Region closed() {
       return new Region(
           database,
@@ -134,7 +136,8 @@ public final class Reports {
           range,
           schemaVersion,
           changePending,
-          disks);
+          disks,
+          isRefused);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.tallow.acceptance.platform;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tallow.check.cluster.LocalCluster;
 import io.tallow.client.Folders;
@@ -22,14 +24,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A lone coordinator goes on from an older folder, while the other nodes keep running. */
+/** A lone coordinator goes on from an older folder, while storage nodes and gateways run on. */
 @Timeout(400)
 @Execution(ExecutionMode.CONCURRENT) // Each has a cluster of its own, and mostly waits.
 class AcceptedLossTest {
@@ -73,11 +75,30 @@ class AcceptedLossTest {
 
   @Test
   void norIsItInTheMiddleOfAnUpgrade() throws Exception {
-    foundBeforeVersionFour();
-    assertThat(cluster.run("version")).contains("runs at version 3");
+    foundAtVersionFive();
+    assertThat(cluster.run("version")).contains("runs at version 5");
 
     // Leases whose ids are used again get fenced, which by itself uses up an epoch or two.
     assertANewFlushOutlivesLostOnes(4);
+    assertThat(cluster.run("version")).contains("runs at version 6");
+  }
+
+  @Test
+  void aLossIsNotAcceptedWhileADiskNodeRunsOn() throws Exception {
+    foundWithOneRegion();
+    copyTheFolder();
+    putTheCopyBack();
+
+    var _ = catchThrowable(() -> cluster.restart("coordinator-1"));
+    Pause.until("its exit", LIMIT, () -> !cluster.isAlive("coordinator-1"));
+    assertThat(cluster.folder().resolve("logs/coordinator-1.log"))
+        .content()
+        .contains("the loss is not accepted", "disk-1");
+
+    cluster.kill("disk-1");
+    cluster.up();
+    assertTheFortyRows();
+    assertThat(own().resolve("accept-loss")).doesNotExist();
   }
 
   @Test
@@ -212,14 +233,18 @@ class AcceptedLossTest {
     client.execute("north", "INSERT INTO far (id, name) VALUES (5000000, 'a')");
     goOnFromTheCopy();
 
+    assertThatThrownBy(() -> client.execute("north", "INSERT INTO small (name) VALUES ('c')"))
+        .hasMessageContaining("RESTART WITH");
+    assertThatThrownBy(() -> client.execute("north", "ALTER TABLE far ALTER id RESTART WITH 9"))
+        .hasMessageContaining("above 5000000");
+    client.execute("north", "ALTER TABLE small ALTER id RESTART WITH 100");
+    client.execute("north", "ALTER TABLE far ALTER id RESTART WITH 5000001");
     client.execute("north", "INSERT INTO small (name) VALUES ('c')");
-    client.execute("north", "DELETE FROM small WHERE name = 'c'");
-    client.execute("north", "INSERT INTO small (name) VALUES ('d')");
     client.execute("north", "INSERT INTO far (name) VALUES ('b') ON CONFLICT DO NOTHING");
     assertThat(client.execute("north", "SELECT id, name FROM small ORDER BY id").rows())
-        .hasToString("[[1, a], [2, b], [4099, d]]");
+        .hasToString("[[1, a], [2, b], [100, c]]");
     assertThat(client.execute("north", "SELECT id FROM far ORDER BY name").rows())
-        .hasToString("[[5000000], [272810456]]");
+        .hasToString("[[5000000], [5000001]]");
   }
 
   @Test
@@ -276,7 +301,7 @@ class AcceptedLossTest {
     copyTheFolderTo(latest);
     goOnFromTheCopy();
     awaitARoundOfDeletions();
-    assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).isFalse();
+    assertRefused();
 
     Files.move(latest, top.resolve("older"));
     goOnFromTheCopy();
@@ -284,32 +309,30 @@ class AcceptedLossTest {
   }
 
   @Test
-  void aTableThatWasSplitBeforeVersionFourKeepsItsRows() throws Exception {
-    copyAndSplitBeforeVersionFour();
+  void aTableThatWasSplitAtVersionFiveKeepsItsRows() throws Exception {
+    foundAtVersionFive();
+    copyAndSplit(fillOneRegion());
 
     goOnFromTheCopy();
 
     assertTheFortyRows();
   }
 
+  /** Nothing on the disks names the children's table. */
   @Test
-  @ExpectedToFail(
-      value = "nothing on the disks names the children's table",
-      withExceptions = AssertionError.class)
-  void soDoesOneThatAnEarlierReleaseSplitThen() throws Exception {
-    copyAndSplitBeforeVersionFour();
+  void oneThatWasSplitWithoutNotesIsRefused() throws Exception {
+    copyAndSplit(foundWithOneRegion());
     removeTheNotes();
 
     goOnFromTheCopy();
 
-    assertTheFortyRows();
+    assertRefused();
   }
 
   /** The disks then look as they do in the test above. */
   @Test
   void theChildrenOfAnotherTenantsTableAreNotTakenForIts() throws Exception {
-    foundBeforeVersionFour();
-    long purged = fillOneRegion();
+    long purged = foundWithOneRegion();
     copyTheFolder();
     client.execute("north", "DROP TABLE t PURGE");
     client.execute(null, "CREATE DATABASE west WITH (regions = 1)");
@@ -322,15 +345,20 @@ class AcceptedLossTest {
 
     goOnFromTheCopy();
 
-    assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).isFalse();
+    assertRefused();
   }
 
-  private void copyAndSplitBeforeVersionFour() throws Exception {
-    foundBeforeVersionFour();
-    long parent = fillOneRegion();
+  private void copyAndSplit(long parent) throws Exception {
     copyTheFolder();
     split(parent);
     awaitDeletion(parent);
+  }
+
+  private void assertRefused() throws IOException {
+    Pause.until(
+        "a refusal", LIMIT, () -> client.sql("north", "SELECT count(*) FROM t").status() != 503);
+    assertThatThrownBy(() -> client.execute("north", "SELECT count(*) FROM t"))
+        .hasMessageContaining("could not prove");
   }
 
   /** Earlier releases wrote none before cluster version 4. */
@@ -344,23 +372,60 @@ class AcceptedLossTest {
   }
 
   @Test
-  void oneThatHadNotFlushedDoesNotPassForEmpty() throws Exception {
-    foundBeforeVersionFour("--flush-age=6s");
+  @EnabledIfEnvironmentVariable(named = "TALLOW_V3", matches = ".+")
+  void oneThatAnEarlierReleaseSplitBeforeItsFirstFlushDoesNotPassForEmpty() throws Exception {
+    Path earlier = Path.of(System.getenv("TALLOW_V3"));
+    found(earlier, "--flush-age=6s");
     client.execute(null, "CREATE DATABASE north WITH (regions = 1)");
     client.store("north", rows(40, 1));
-    copyTheFolder();
+    copyTheFolderOf(earlier);
     long parent = regionIds().getFirst();
     split(parent);
     // Long enough for the log to be trimmed.
     Pause.sleep(Duration.ofSeconds(4));
     awaitDeletion(parent);
-    removeTheNotes();
-    goOnFromTheCopy();
+    upgradeFromTheCopy();
 
-    assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).isFalse();
+    assertRefused();
     client.execute("north", "TRUNCATE TABLE t");
     client.store("north", rows(40, 1));
     assertTheFortyRows();
+  }
+
+  /** Its manifests do not say that the field has come to store NULL as a reserved value. */
+  @Test
+  @EnabledIfEnvironmentVariable(named = "TALLOW_V5", matches = ".+")
+  void onlyTablesThatAnEarlierReleaseHasFlushedSinceAreRefused() throws Exception {
+    Path earlier = Path.of(System.getenv("TALLOW_V5"));
+    found(earlier);
+    fillOneRegion();
+    storeAndFlush("kept,k=a v=1 1");
+    copyTheFolderOf(earlier);
+    client.store("north", "kept,k=b v=2 1");
+    client.execute("north", "ALTER TABLE t ALTER v SET DEFAULT 192");
+    client.execute("north", "UPDATE t SET v = NULL");
+    upgradeFromTheCopy();
+
+    assertRefused();
+    assertThat(client.execute("north", "SELECT sum(v) FROM kept").real(0, 0)).isEqualTo(3);
+  }
+
+  private void copyTheFolderOf(Path release) throws Exception {
+    cluster.kill("coordinator-1");
+    Programs.run(List.of("cp", "-r", own().toString(), top.resolve("older").toString()));
+    Programs.run(
+        List.of(
+            release.toString(),
+            "cluster",
+            "restart",
+            "coordinator-1",
+            "--dir=" + cluster.folder()));
+  }
+
+  private void upgradeFromTheCopy() throws Exception {
+    cluster.blackOut();
+    putTheCopyBack();
+    assertThatThrownBy(cluster::up).hasMessageContaining("north.t").hasMessageContaining("backup");
   }
 
   @Test
@@ -425,7 +490,7 @@ class AcceptedLossTest {
 
   @Test
   void anEmptyTableIsNotTakenForOneThatWasSplit() throws Exception {
-    foundBeforeVersionFour();
+    found(THIS_BUILD);
     client.execute(null, "CREATE DATABASE north WITH (regions = 2)");
     client.execute(
         "north", "CREATE TABLE t (time TIMESTAMP, k TEXT, v DOUBLE, PRIMARY KEY (k, time))");
@@ -440,7 +505,7 @@ class AcceptedLossTest {
 
   @Test
   void childrenWithoutNotesStayThoughTheirSplitRollsBack() throws Exception {
-    foundBeforeVersionFour();
+    found(THIS_BUILD);
     copyTheFolderInTheMiddleOfASplit(fillOneRegion());
     long child = regionOf("north");
     removeTheNotes();
@@ -456,7 +521,7 @@ class AcceptedLossTest {
 
   @Test
   void foldersWithoutNotesStayUntilTheLastUnreadableTableGoes() throws Exception {
-    foundBeforeVersionFour();
+    found(THIS_BUILD);
     List<String> databases = List.of("first", "second", "third", "last");
     for (String database : databases) {
       client.execute(null, "CREATE DATABASE " + database + " WITH (regions = 1)");
@@ -518,8 +583,8 @@ class AcceptedLossTest {
     return client.execute(null, query).integer(0, 0);
   }
 
-  private void foundBeforeVersionFour(String... options) throws Exception {
-    found(new Releases(top).installOneThatSpeaksUpTo(3).resolve("bin/tallow"), options);
+  private void foundAtVersionFive() throws Exception {
+    found(new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow"));
     cluster.down();
     cluster.run("up");
   }
@@ -623,15 +688,21 @@ class AcceptedLossTest {
   private void goOnFromTheCopy() throws Exception {
     // Two of the periods in which the disk node renews its stamp.
     Pause.sleep(Duration.ofSeconds(4));
-    cluster.kill("coordinator-1");
-    Folders.delete(own());
-    Files.move(top.resolve("older"), own());
-    Files.createFile(own().resolve("accept-loss"));
+    cluster.kill("disk-1");
+    putTheCopyBack();
     cluster.restart("coordinator-1");
+    cluster.restart("disk-1");
     Pause.until(
         "a new database",
         LIMIT,
         () -> client.sql(null, "CREATE DATABASE IF NOT EXISTS south").succeeded());
+  }
+
+  private void putTheCopyBack() throws IOException {
+    cluster.kill("coordinator-1");
+    Folders.delete(own());
+    Files.move(top.resolve("older"), own());
+    Files.createFile(own().resolve("accept-loss"));
   }
 
   private Path own() {

@@ -44,6 +44,7 @@ final class Health implements AutoCloseable {
   private final Layout layout;
   private final Optional<Credentials> credentials;
   private final NodeClient client;
+  private boolean hasRefusedRegions;
 
   Health(ClusterFolder folder, Layout layout) throws IOException {
     this.folder = folder;
@@ -253,6 +254,9 @@ final class Health implements AutoCloseable {
   /** Waits until these nodes are ready and every region is open. */
   void awaitServing(List<Member> nodes) throws IOException {
     awaitReady(nodes, Set.of("open"));
+    if (hasRefusedRegions) {
+      throw new IOException("after accept-loss, the disks could not prove the rows of some tables");
+    }
   }
 
   /** The same until every region is in one of these states. */
@@ -275,7 +279,10 @@ final class Health implements AutoCloseable {
           if (regions.isEmpty()) {
             return haveCoordinatorsJoined(nodes);
           }
-          boolean allOpen = regions.stream().allMatch(region -> states.contains(region.state()));
+          hasRefusedRegions = regions.stream().anyMatch(Reports.Region::isRefused);
+          boolean allOpen =
+              regions.stream()
+                  .allMatch(region -> region.isRefused() || states.contains(region.state()));
           if (!allOpen) {
             // Each listing takes the leader's time, just when it has regions to open.
             Pause.sleep(Duration.ofMillis(Math.min(regions.size() / 5, 2000)));

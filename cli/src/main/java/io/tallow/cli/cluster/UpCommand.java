@@ -181,8 +181,9 @@ final class UpCommand implements Callable<Integer> {
     var advice = new StringJoiner("; ");
     try (var health = new Health(folder, layout)) {
       ClosedRegions.describe(health.regions())
-          .ifPresent(
-              closed -> advice.add(closed + " (if their files are lost, drop those tables)"));
+          .ifPresent(closed ->
+              advice.add(
+                  closed + " (if their rows are lost, drop those tables and restore a backup)"));
     } catch (IOException noLeader) {
       return Optional.empty();
     }

@@ -13,13 +13,9 @@ import io.tallow.wire.DiskRequest.GetObject;
 import io.tallow.wire.Done;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +31,8 @@ final class HeldFolder {
   final long regionId;
   private final HedgedReads reads;
   private final NavigableMap<ObjectName, List<Address>> holders = new TreeMap<>();
-  private final Map<ObjectName, Integer> hashes = new HashMap<>();
   private @Nullable ObjectName manifest;
-  private byte[] mark = new byte[0];
+  private FlushMark mark = FlushMark.NONE;
   private @Nullable SplitNote note;
 
   private boolean isUnread;
@@ -60,14 +55,9 @@ final class HeldFolder {
     return manifest;
   }
 
-  /** Whether a split child's manifest has a {@link FlushMark}. */
-  boolean isMarked() {
-    return mark.length > 0;
-  }
-
-  /** Gives none if the state knows the manifest. */
-  List<Integer> fieldsWithDefaults() {
-    return FlushMark.of(mark).fieldsWithDefaults();
+  /** That of its manifest, unless the state knows that one. */
+  FlushMark mark() {
+    return mark;
   }
 
   @Nullable SplitNote note() {
@@ -79,27 +69,8 @@ final class HeldFolder {
     return isUnread;
   }
 
-  /** Its objects, the oldest first. */
-  NavigableSet<ObjectName> objects() {
-    return holders.navigableKeySet().headSet(SplitNote.NAME, false);
-  }
-
-  /** For the first and the last object, after {@link #hashEnds}. */
-  int hashOf(ObjectName name) {
-    return hashes.getOrDefault(name, 0);
-  }
-
-  CompletableFuture<?> hashEnds() {
-    return CompletableFuture.allOf(hash(objects().first()), hash(objects().last()));
-  }
-
-  private CompletableFuture<?> hash(ObjectName name) {
-    return read(name)
-        .handle((bytes, failure) -> {
-          isUnread |= failure != null;
-          hashes.put(name, Arrays.hashCode(bytes));
-          return Done.DONE;
-        });
+  boolean isEmpty() {
+    return holders.isEmpty();
   }
 
   /** For a region that the state knows. */
@@ -131,7 +102,7 @@ final class HeldFolder {
     }
     return read(manifest)
         .thenApply(bytes -> {
-          mark = FlushMark.sectionIn(bytes);
+          mark = FlushMark.of(FlushMark.sectionIn(bytes));
           return Done.DONE;
         });
   }
@@ -149,7 +120,7 @@ final class HeldFolder {
             return findManifestBefore(next);
           }
           manifest = next;
-          mark = FlushMark.sectionIn(bytes);
+          mark = FlushMark.of(FlushMark.sectionIn(bytes));
           return completedFuture(Done.DONE);
         })
         .thenCompose(found -> found);

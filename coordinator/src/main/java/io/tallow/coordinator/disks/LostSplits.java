@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the regions that lost splits have left in the place of one that the state knows. */
@@ -33,9 +34,6 @@ final class LostSplits {
   private final Map<Long, Long> firstEntries;
   private final List<Child> latestFirst = new ArrayList<>();
 
-  /** The latest epoch at which a region may have been split without a note. */
-  private final long latestUnnotedSplit;
-
   /** {@code firstEntries} says where each lease's log now begins on the disks. */
   LostSplits(ClusterState state, Collection<HeldFolder> folders, Map<Long, Long> firstEntries) {
     this.firstEntries = firstEntries;
@@ -49,55 +47,15 @@ final class LostSplits {
       }
     }
     latestFirst.sort(Comparator.comparing(Child::lastSignOfLife).reversed());
-    latestUnnotedSplit =
-        latestSplitAmong(folders.stream().filter(folder -> mayLackItsNote(state, folder)).toList());
   }
 
-  /** Whether a folder could be a child of a split before cluster version 4. */
-  static boolean mayLackItsNote(ClusterState state, HeldFolder folder) {
-    Region known = state.regions().find(folder.regionId);
-    return state.version() < SplitNote.SINCE
-        && folder.note() == null
-        && !folder.objects().isEmpty()
-        && (known == null || known.lease() == Tenure.NO_OWNER);
-  }
-
-  /**
-   * Every split leaves one of two traces. Either a child has stored an object under a later epoch
-   * than the parent's, or both children still end with the parent's last object. The regions of a
-   * new table show neither, until they change owner.
-   */
-  private static long latestSplitAmong(List<HeldFolder> folders) {
-    Set<Integer> lastObjects = new HashSet<>();
-    long latest = 0;
-    for (HeldFolder folder : folders) {
-      ObjectName last = folder.objects().last();
-      boolean isShared = !lastObjects.add(folder.hashOf(last));
-      latest = Math.max(latest, isShared ? last.epoch() : last.epoch() - 1);
-    }
-    return areUnrelated(folders) ? 0 : latest;
-  }
-
-  /** No child writes in the first epoch, so relatives agree on any such object that both hold. */
-  private static boolean areUnrelated(List<HeldFolder> folders) {
-    if (folders.size() < 2) {
-      return true;
-    }
-    ObjectName first = folders.getFirst().objects().first();
-    Set<Integer> seen = new HashSet<>();
-    return first.epoch() == 1
-        && folders.stream()
-            .allMatch(each -> each.objects().first().equals(first) && seen.add(each.hashOf(first)));
-  }
-
-  /** Whether some folder may hold a region's rows, although {@link #replace} gave nothing. */
+  /** Whether a child may hold a region's rows, although {@link #replace} gave nothing. */
   boolean mayHaveTaken(Region region) {
-    return latestUnnotedSplit >= region.epoch()
-        || latestFirst.stream()
-            .anyMatch(child ->
-                child.folder.manifest() != null
-                    && child.note.range().overlaps(region.range())
-                    && descendsFrom(child, region));
+    return latestFirst.stream()
+        .anyMatch(child ->
+            child.folder.manifest() != null
+                && child.note.range().overlaps(region.range())
+                && descendsFrom(child, region));
   }
 
   /** The older folder may be from the middle of the split. */
@@ -110,7 +68,7 @@ final class LostSplits {
    * Replaces a region with its descendants, or gives nothing if they have no more than it has. The
    * disks may also hold the children of a split that failed.
    */
-  List<Change> replace(Region parent, HeldFolder own) {
+  List<Change> replace(Region parent, HeldFolder own, Predicate<HeldFolder> isProved) {
     List<Child> children =
         cover(
             latestFirst.stream().filter(child -> descendsFrom(child, parent)).toList(),
@@ -138,11 +96,10 @@ final class LostSplits {
               parent.contents().disks(),
               child.note.origin()));
       // If it had the parent's owner, that one's log is then replayed for it.
-      ObjectName manifest = child.folder.manifest();
+      ObjectName manifest =
+          isProved.test(child.folder) ? child.folder.manifest() : RegionSpec.REFUSED;
       long epoch = child.lastSignOfLife().epoch();
-      changes.add(
-          new Change.RegionFilled(
-              id, manifest, parent.lease(), epoch, unflushed(parent, child.folder)));
+      changes.add(new Change.RegionFilled(id, manifest, parent.lease(), epoch, unflushed(parent)));
       if (!parent.hidden()) {
         changes.add(new Change.RegionShown(id));
       }
@@ -152,21 +109,12 @@ final class LostSplits {
   }
 
   /** Where a split names successors, the parent takes writes after its last flush (S8). */
-  private @Nullable List<Span> unflushed(Region parent, HeldFolder child) {
-    if (state.version() < RegionSpec.Successor.SINCE || parent.lease() == Tenure.NO_OWNER) {
-      return null;
-    }
-    List<Span> logs =
-        parent.logsForLostChild(state.leases().get(parent.lease())).stream()
+  private @Nullable List<Span> unflushed(Region parent) {
+    return parent.lease() == Tenure.NO_OWNER
+        ? null
+        : parent.logsForLostChild(state.leases().get(parent.lease())).stream()
             .map(span -> span.trimmedBefore(firstEntries.getOrDefault(span.lease(), 0L)))
             .toList();
-    ObjectName manifest = child.manifest();
-    boolean isParents =
-        manifest == null
-            || manifest.equals(parent.contents().manifest())
-            || logs.stream().anyMatch(span -> span.epoch() == manifest.epoch());
-    // An owner of 0.5.0 skips no record, so it would overwrite what the child has flushed since.
-    return child.isMarked() || isParents ? logs : null;
   }
 
   private boolean descendsFrom(Child child, Region parent) {

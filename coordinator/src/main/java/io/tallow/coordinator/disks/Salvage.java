@@ -13,8 +13,9 @@ import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.disk.client.HedgedReads;
 import io.tallow.model.ObjectName;
+import io.tallow.model.TableSchema;
+import io.tallow.model.draft.LostColumns;
 import io.tallow.wire.Address;
-import io.tallow.wire.DiskRequest.FenceLog;
 import io.tallow.wire.DiskRequest.HeldEntries;
 import io.tallow.wire.DiskRequest.HeldLog;
 import io.tallow.wire.DiskRequest.Listing;
@@ -22,6 +23,7 @@ import io.tallow.wire.DiskRequest.Stock;
 import io.tallow.wire.DiskRequest.TakeStock;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import io.tallow.wire.runtime.Environment;
@@ -30,7 +32,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to fit an older state to what the disks hold now. Changes that it has lost have
  * trimmed logs and replaced manifests, also those of tables that nobody wrote to.
+ *
+ * <p>A region takes a manifest only if the state knows it, or its mark says how to read it. Any
+ * other region is refused, and never opens.
  */
 public final class Salvage {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -54,10 +58,17 @@ public final class Salvage {
   private final Map<Long, HeldFolder> folders = new TreeMap<>();
   private final Set<String> gaps = new TreeSet<>();
 
+  /** Releases before 0.5.1 could split without a note, and drop a field that no mark lists. */
+  private final boolean mayLackNotes;
+
   public Salvage(Environment environment, ClusterState state) {
     this.network = environment.network();
     this.reads = new HedgedReads(environment.loop(), network);
     this.state = state;
+    mayLackNotes =
+        state.nodes(Role.STORAGE).stream()
+            .map(node -> state.findBuild(node.name()))
+            .anyMatch(build -> build == null || !build.isUpgraded());
   }
 
   /**
@@ -75,6 +86,15 @@ public final class Salvage {
         .thenApply(_ -> gaps);
   }
 
+  /** The disk nodes that may still be acknowledging writes under lost orders. */
+  public List<String> unfenced() {
+    return stocks.entrySet().stream()
+        .filter(disk -> !disk.getValue().isFenced())
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
   /** The flushes, trims and splits of the lost history, as far as they show. */
   public List<Change> changes() {
     List<Change> changes = new ArrayList<>();
@@ -90,57 +110,70 @@ public final class Salvage {
     var splits = new LostSplits(state, folders.values(), firstEntries);
     List<Region> gone = new ArrayList<>();
     for (Region region : state.regions().all()) {
-      if (isUnfilled(region)) {
+      Contents contents = region.contents();
+      if (isUnfilled(region) || region.isRefused()) {
         continue;
       }
       HeldFolder folder = folder(region.id());
       List<Change> split =
-          region.hidden() && !isKept(region) ? List.of() : splits.replace(region, folder);
-      Contents contents = region.contents();
-      ObjectName manifest = folder.manifest();
+          region.hidden() && !isKept(region)
+              ? List.of()
+              : splits.replace(region, folder, child -> isProved(child, region));
+      ObjectName manifest = folder.isEmpty() ? contents.manifest() : folder.manifest();
       if (!split.isEmpty()) {
         changes.addAll(split);
-      } else if (isReplayTrimmed(region, firstEntries)
-          && awaitsItsFirstFlush(region, folder, splits)) {
+      } else if (manifest == null
+          ? !hasWholeLog(region, firstEntries) && mayHaveBeenSplit(region, splits)
+          : folder.copiesOf(manifest) == 0) {
+        changes.add(refusalOf(region.id()));
+        if (!region.hidden()) {
+          gone.add(region);
+        }
+      } else if (!isProved(folder, region)) {
+        changes.add(refusalOf(region.id()));
+      } else if (isReplayTrimmed(region, firstEntries) && awaitsItsFirstFlush(region, manifest)) {
         changes.add(reopen(region, manifest, firstEntries));
-      } else if (manifest != null && HeldFolder.BY_AGE.compare(manifest, contents.manifest()) > 0) {
+      } else if (manifest != null && !manifest.equals(contents.manifest())) {
         // Earlier owners' logs are kept until a flush, which then needs none of them.
         boolean flushed = isReplayTrimmed(region, firstEntries);
         changes.add(
             new Change.ManifestCommitted(
                 region.id(), manifest, flushed ? contents.flushedBefore() : null));
-      } else if (!region.hidden()
-          && contents.manifest() != null
-          && folder.copiesOf(contents.manifest()) == 0) {
-        gone.add(region);
-      } else if (!region.hidden()
-          && manifest == null
-          && !hasWholeLog(region, firstEntries)
-          && splits.mayHaveTaken(region)) {
-        // A split flushes first. With that lost flush on record, the region cannot pass for empty.
-        changes.add(
-            new Change.ManifestCommitted(
-                region.id(), new ObjectName(region.epoch(), 0), contents.flushedBefore()));
-        gone.add(region);
       }
     }
     changes.addAll(new UnclaimedFolders(state, folders.keySet(), changes).keepFor(gone));
     return changes;
   }
 
-  /** What the tables need to read their salvaged rows. Call it after applying {@link #changes}. */
-  public List<Change> changesOfTables() {
-    List<Change> changes = new ArrayList<>();
-    for (Table table : state.catalog().tables()) {
-      Set<Integer> fields = new HashSet<>();
-      for (Region region : state.regions().ofTable(table.id())) {
-        fields.addAll(folder(region.id()).fieldsWithDefaults());
-      }
-      if (table.visible() && !fields.isEmpty() && state.version() >= LostDefaults.SINCE) {
-        changes.addAll(LostDefaults.repair(table, fields));
-      }
-    }
-    return changes;
+  /** What a table needs to read its salvaged rows. Call it after applying {@link #changes}. */
+  public List<Change> changesOf(Table table) {
+    return new SalvagedTables(state, id -> folder(id).mark()).changesOf(table);
+  }
+
+  static Change refusalOf(long regionId) {
+    return new Change.ManifestCommitted(regionId, RegionSpec.REFUSED, null);
+  }
+
+  /** Whether a folder's manifest can be read as that of a region, or of a part of it. */
+  private boolean isProved(HeldFolder folder, Region region) {
+    TableSchema table = state.catalog().table(region.tableId()).schema();
+    return Objects.equals(folder.manifest(), region.contents().manifest())
+        || ((folder.mark().hasTypes() || !mayLackNotes)
+            && LostColumns.areShownBy(folder.mark(), table));
+  }
+
+  /** Only a child's note says whose it is. Without one, any later folder may be such a child. */
+  private boolean mayHaveBeenSplit(Region region, LostSplits splits) {
+    return splits.mayHaveTaken(region)
+        || (mayLackNotes
+            && folders.values().stream()
+                .filter(folder -> folder.regionId > region.id() && folder.note() == null)
+                .anyMatch(folder -> !folder.isEmpty() && isUnclaimed(folder)));
+  }
+
+  private boolean isUnclaimed(HeldFolder folder) {
+    Region region = state.regions().find(folder.regionId);
+    return region == null || isUnfilled(region);
   }
 
   /** A failover can end before the salvage does, and hand on entries that are gone. */
@@ -157,18 +190,17 @@ public final class Salvage {
     return new Change.RegionFilled(region.id(), manifest, region.lease(), region.epoch(), left);
   }
 
-  /** Whether its rows are still in its own folder, where only earlier owners have stored any. */
-  private static boolean awaitsItsFirstFlush(Region region, HeldFolder folder, LostSplits splits) {
-    ObjectName manifest = folder.manifest();
-    return !region.tenure().isPromised()
-        && (manifest == null
-            ? region.contents().manifest() == null && !splits.mayHaveTaken(region)
-            : manifest.epoch() < region.epoch() && folder.copiesOf(manifest) > 0);
+  /** Whether only earlier owners have flushed it. */
+  private static boolean awaitsItsFirstFlush(Region region, @Nullable ObjectName manifest) {
+    return !region.tenure().isPromised() && (manifest == null || manifest.epoch() < region.epoch());
   }
 
   /** Whether the disks still hold the start of each log that a region has written to. */
   private boolean hasWholeLog(Region region, Map<Long, Long> firstEntries) {
-    Lease owner = state.leases().get(region.lease());
+    Lease owner = state.leases().find(region.lease());
+    if (owner == null) {
+      return true;
+    }
     long start = Math.max(region.contents().flushedBefore(), owner.flushedBefore());
     return stocks.values().stream()
             .flatMap(stock -> stock.logs().stream())
@@ -198,7 +230,6 @@ public final class Salvage {
         .thenAccept(stock -> {
           stocks.put(disk.name(), stock);
           stock.folders().forEach(folder -> note(folder, address));
-          stock.logs().forEach(log -> fence(log, address));
         })
         .whenComplete((_, failure) -> {
           if (failure != null) {
@@ -206,11 +237,6 @@ public final class Salvage {
           }
         })
         .exceptionally(_ -> null);
-  }
-
-  /** Its writer may follow lost orders, so nobody might replay what it still acknowledged. */
-  private void fence(HeldLog log, Address disk) {
-    var _ = network.call(disk, new FenceLog(log.lease(), log.endEntry()), TIMEOUT);
   }
 
   private void note(Listing listing, Address disk) {
@@ -234,10 +260,6 @@ public final class Salvage {
     return (region == null || isUnfilled(region)
             ? folder.findNoteAndManifest()
             : folder.findManifestAfter(region.contents().manifest()))
-        .thenCompose(done ->
-            LostSplits.mayLackItsNote(state, folder)
-                ? folder.hashEnds().thenApply(_ -> done)
-                : completedFuture(done))
         .thenRun(() -> {
           if (folder.isUnread()) {
             gaps.add("region " + folder.regionId);

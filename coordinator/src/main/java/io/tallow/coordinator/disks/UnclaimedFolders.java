@@ -47,7 +47,6 @@ final class UnclaimedFolders {
     }
     List<Change> changes = new ArrayList<>();
     for (Region region : gone) {
-      LOG.warn("no disk holds region {} of table {}", region.id(), tableName(region));
       changes.add(new Change.LackFound(region.id(), Region.Lack.ROWS));
     }
     Region first = Collections.min(gone, Comparator.comparingLong(Region::id));

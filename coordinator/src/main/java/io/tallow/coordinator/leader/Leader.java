@@ -24,6 +24,7 @@ import io.tallow.wire.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -210,8 +211,9 @@ public final class Leader {
   /**
    * After an accepted loss. If it gives true, this request is answered once the skip has committed.
    */
-  public boolean skipLostHistory(CoordinatorRequest.FetchDuties disk) {
-    return !term.isOver() && started && lostHistory.skipPast(disk);
+  public boolean skipLostHistory(
+      CoordinatorRequest.FetchDuties disk, Consumer<List<String>> refusal) {
+    return !term.isOver() && started && lostHistory.skipPast(disk, refusal);
   }
 
   public CompletableFuture<?> handle(CoordinatorRequest<?> request) {

@@ -5,15 +5,17 @@ import io.tallow.coordinator.disks.Salvage;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
 import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.Role;
-import io.tallow.wire.Segment;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -42,7 +44,7 @@ public final class LostHistory {
   private final Set<String> callers = new HashSet<>();
   private boolean begun;
   private long shown;
-  private long skippedTo;
+  private boolean skipped;
 
   LostHistory(Workspace workspace, Membership membership) {
     this.workspace = workspace;
@@ -59,8 +61,10 @@ public final class LostHistory {
   /**
    * No one disk node need show the loss, so the first to ask causes a skip whatever it shows.
    * Returns false until that has been made.
+   *
+   * @param refusal gets the disk nodes that are not fenced, in which case there will be no skip
    */
-  boolean skipPast(FetchDuties disk) {
+  boolean skipPast(FetchDuties disk, Consumer<List<String>> refusal) {
     ClusterState state = workspace.state();
     CatalogStamp stamp = disk.stamp();
     if (stamp != null && stamp.bootId() != workspace.config().self().bootId()) {
@@ -70,14 +74,12 @@ public final class LostHistory {
     callers.add(disk.disk());
     if (!begun) {
       begun = true;
-      salvage(workspace.term().nanoTime());
-    } else if (skippedTo != 0 && shown > skippedTo - MARGIN / 2) {
-      skip();
+      salvage(workspace.term().nanoTime(), refusal);
     }
-    return skippedTo != 0;
+    return skipped;
   }
 
-  private void salvage(long since) {
+  private void salvage(long since, Consumer<List<String>> refusal) {
     Term term = workspace.term();
     long waited = term.nanoTime() - since;
     var salvage = new Salvage(term.environment(), workspace.state());
@@ -85,44 +87,47 @@ public final class LostHistory {
         .survey(callers)
         .thenAccept(gaps ->
             term.soon(() -> {
-              if (waited < TIME_TO_CALL.toNanos()
+              if (!salvage.unfenced().isEmpty()) {
+                refusal.accept(salvage.unfenced());
+              } else if (waited < TIME_TO_CALL.toNanos()
                   || (!gaps.isEmpty() && term.nanoTime() - since < PATIENCE.toNanos())) {
-                term.schedule(RETRY_PAUSE, () -> salvage(since));
-                return;
+                term.schedule(RETRY_PAUSE, () -> salvage(since, refusal));
+              } else {
+                if (!gaps.isEmpty()) {
+                  LOG.warn("going on without what only {} could show", gaps);
+                }
+                goOn(salvage);
               }
-              if (!gaps.isEmpty()) {
-                LOG.warn("going on without what only {} could show", gaps);
-              }
-              // The folder's own version tells the salvage whether every lost split left notes.
-              List<Change> salvaged = salvage.changes();
-              raiseVersion(salvaged);
-              salvaged.forEach(workspace::change);
-              skip();
-              // These add hidden columns, which must not take the ids of lost ones.
-              salvage.changesOfTables().forEach(workspace::change);
             }));
   }
 
-  /** An earlier version cannot record a skip, and its builds would not keep to one. */
-  private void raiseVersion(List<Change> salvaged) {
-    // A withdrawal shows that the lost history had turned its version on.
-    int needed =
-        salvaged.stream().anyMatch(Change.SegmentsSet.class::isInstance)
-            ? Segment.WITHDRAWAL_SINCE
-            : Change.HistorySkipped.SINCE;
-    if (workspace.state().version() < needed) {
-      LOG.warn("turning on cluster version {}", needed);
-      workspace.change(new Change.VersionRaised(needed));
-    }
-  }
-
-  private void skip() {
+  private void goOn(Salvage salvage) {
     ClusterState state = workspace.state();
-    skippedTo = Math.max(shown, Math.max(state.nextId(), state.index())) + MARGIN;
-    workspace.change(new Change.HistorySkipped(skippedTo));
+    // The lost history may have turned it on, and stored what earlier releases cannot read.
+    int newest = workspace.config().versions().newest();
+    if (state.version() < newest) {
+      LOG.warn("turning on cluster version {}", newest);
+      workspace.change(new Change.VersionRaised(newest));
+    }
+    salvage.changes().forEach(workspace::change);
+    workspace.change(
+        new Change.HistorySkipped(
+            Math.max(shown, Math.max(state.nextId(), state.index())) + MARGIN));
+    // These add hidden columns, which must not take the ids of lost ones.
+    for (Table table :
+        state.catalog().tables().stream().filter(t -> !t.schema().isView()).toList()) {
+      salvage.changesOf(table).forEach(workspace::change);
+      if (state.regions().ofTable(table.id()).stream().anyMatch(Region::isRefused)) {
+        LOG.warn(
+            "the disks cannot prove the rows of table {}.{}; restore it from a backup",
+            state.catalog().database(table.schema().databaseId()).name(),
+            table.schema().name());
+      }
+    }
     for (Node owner : List.copyOf(state.nodes(Role.STORAGE))) {
       membership.revoke(owner.lease(), "the coordinator has lost changes");
     }
+    skipped = true;
   }
 
   private static LongStream ids(FetchDuties disk) {

@@ -72,7 +72,8 @@ final class RegionListings {
           region.range(),
           table.schema().version(),
           table.mark() != RegionSpec.Mark.NONE || isPending || !region.tenure().isConfirmed(),
-          Placement.regular(region.contents().disks()));
+          Placement.regular(region.contents().disks()),
+          region.isRefused());
     }
   }
 

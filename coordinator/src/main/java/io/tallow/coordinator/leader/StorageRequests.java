@@ -48,8 +48,7 @@ final class StorageRequests {
             term.environment().network(), withdrawn, state.readdressed(request.next()).replicas())
         .thenAccept(isNoted -> term.soon(() -> noted.complete(isNoted)));
     return noted.thenCompose(isNoted -> {
-      // Queries wait for the withdrawal, and a group needs the note only if it loses every folder.
-      if (!isNoted && workspace.config().coordinators().size() == 1) {
+      if (!isNoted) {
         throw new TallowException(ErrorCode.UNAVAILABLE, "no disk node could note a withdrawal");
       }
       return open(request);

@@ -3,7 +3,6 @@ package io.tallow.coordinator.node;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.leader.LostHistory;
-import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -19,7 +18,8 @@ import io.tallow.wire.runtime.Environment;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -50,7 +50,6 @@ final class OldCatalogGuard {
   private long indexAtStart = -1;
   private long unconfirmedSince;
   private boolean awaitsDisk;
-  private boolean acceptanceUsed;
 
   OldCatalogGuard(
       Environment environment,
@@ -103,6 +102,10 @@ final class OldCatalogGuard {
         state.nodes(Role.COORDINATOR).stream().anyMatch(node -> node.identity().bootId() == bootId);
     awaitsDisk = inherited != 0 || !(isOnRecord || state.nodes(Role.DISK).isEmpty());
     unconfirmedSince = awaitsDisk ? indexAtStart : 0;
+    if (standing == Standing.ACCEPTED && !alone && isOnRecord && inherited == 0) {
+      // A peer has led since this start, and has made the skip.
+      standing = Standing.UNPROVEN;
+    }
   }
 
   /** A peer still runs that a confirmed leader has recorded, so no disk node need be awaited. */
@@ -132,12 +135,12 @@ final class OldCatalogGuard {
    * could be undone by the latest folder, and what it told could destroy newer data.
    *
    * @param skip hears each disk node first, if the operator has accepted a loss, and may hold it
-   *     back
+   *     back. It is given a way to name the disk nodes that bar the acceptance.
    */
   CompletableFuture<?> pass(
       CoordinatorRequest<?> request,
       Supplier<CompletableFuture<?>> leader,
-      Predicate<FetchDuties> skip) {
+      BiPredicate<FetchDuties, Consumer<List<String>>> skip) {
     if (request instanceof FetchDuties fetch && standing == Standing.UNPROVEN && knowsMore(fetch)) {
       if (!alone) {
         // A deposed leader lacks changes too. Only one that can still answer is outdated.
@@ -153,9 +156,10 @@ final class OldCatalogGuard {
     boolean held =
         switch (request) {
           case FetchDuties _ -> standing == Standing.UNREAD;
+          // A salvage must find the storage nodes' releases as the older folder has them.
+          case CoordinatorRequest.Register r -> awaitsDisk && r.node().role() == Role.STORAGE;
           // An operator must be able to see which disk nodes it waits for.
-          case CoordinatorRequest.Register _,
-              CoordinatorRequest.Busy _,
+          case CoordinatorRequest.Busy _,
               AdminRequest.ListNodes _,
               AdminRequest.ListRegions _,
               AdminRequest.ListProcedures _ ->
@@ -181,7 +185,8 @@ final class OldCatalogGuard {
     }
     if (standing != Standing.ACCEPTED) {
       awaitsDisk = false;
-    } else if ((alone || awaitsDisk || knowsMore(disk)) && !skip.test(disk)) {
+    } else if ((alone || awaitsDisk || knowsMore(disk))
+        && !skip.test(disk, this::refuseAcceptance)) {
       awaitsDisk = true;
       return CompletableFuture.failedFuture(Leader.notLeader());
     }
@@ -190,15 +195,17 @@ final class OldCatalogGuard {
     var stamp = new CatalogStamp(bootId, committed.get().index());
     return leader
         .get()
-        .thenApply(duties -> {
-          diskAnswered();
-          return ((DiskDuties) duties).stamped(stamp);
-        });
+        .thenCompose(duties ->
+            endAcceptance()
+                .thenApply(_ -> {
+                  awaitsDisk = false;
+                  return ((DiskDuties) duties).stamped(stamp);
+                }));
   }
 
   /**
-   * Owners under lost orders may still take writes that the salvage will drop, so the cluster must
-   * not seem to serve. A listing without regions cannot show that.
+   * The older catalog calls regions open that no owner serves, and an operator must not take the
+   * cluster for running. A listing without regions cannot show that.
    */
   private static Reports.Regions beforeSalvage(Reports.Regions listing) {
     if (listing.counted().isEmpty()) {
@@ -213,16 +220,23 @@ final class OldCatalogGuard {
         "no disk node has confirmed that the coordinator's folder is current");
   }
 
-  /** An acceptance lasts until the skip has committed. One that outlasts it only causes another. */
-  private void diskAnswered() {
-    awaitsDisk = false;
-    if (alone && standing == Standing.ACCEPTED && !acceptanceUsed) {
-      acceptanceUsed = true;
-      environment
-          .loop()
-          .offload(this::removeAcceptance)
-          .whenComplete((_, failed) -> acceptanceUsed = failed == null);
+  /** An acceptance lasts until the skip has committed, and ends before any disk node serves. */
+  private CompletableFuture<?> endAcceptance() {
+    if (standing != Standing.ACCEPTED) {
+      return CompletableFuture.completedFuture(Done.DONE);
     }
+    indexAtStart = committed.get().index();
+    return environment
+        .loop()
+        .offload(this::removeAcceptance)
+        .thenRun(() -> standing = standing == Standing.ACCEPTED ? Standing.UNPROVEN : standing);
+  }
+
+  private void refuseAcceptance(List<String> unfenced) {
+    failure.complete(
+        new IOException(
+            "the loss is not accepted, since these disk nodes have not been restarted from this release, and may take writes that would be lost: %s. Stop all coordinators and disk nodes, see that each coordinator's folder has the file \"%s\", and start them again"
+                .formatted(String.join(", ", unfenced), ACCEPTED)));
   }
 
   private boolean knowsMore(FetchDuties disk) {
@@ -260,9 +274,8 @@ final class OldCatalogGuard {
     return new IOException(
         "this coordinator's folder is older than what the disk nodes hold; put the latest one back"
             + (alone ? ". " : ", for all coordinators before you start any. ")
-            + "To go on and lose all that is newer, rename its file \"%s\" to \"%s\""
-                .formatted(OUTDATED, ACCEPTED)
-            + ". That turns on cluster version %d, so first restart any node of an earlier release from this one"
-                .formatted(Change.HistorySkipped.SINCE));
+            + "To go on and lose all that is newer, stop every disk node, rename this folder's file"
+            + " \"%s\" to \"%s\", and start all nodes from this release"
+                .formatted(OUTDATED, ACCEPTED));
   }
 }

@@ -75,6 +75,9 @@ sealed interface UndropTable extends Task {
       if (live != null && !NewConstraints.between(kept.schema(), live.schema()).isEmpty()) {
         throw taken(name, "has a new constraint");
       }
+      if (context.regions().ofTable(kept.id()).stream().anyMatch(Region::isRefused)) {
+        throw RegionSpec.refusalOf(request.table());
+      }
       Region open = stillOpen(context, kept.id());
       if (open != null) {
         return awaitRelease(context, open, this);

@@ -2,6 +2,7 @@ package io.tallow.coordinator.state;
 
 import io.tallow.model.KeyRange;
 import io.tallow.model.version.Since;
+import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Segment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,10 @@ public record Region(
   /** Whether its owner has yet to open it from earlier owners' logs. */
   public boolean isReplaying() {
     return tenure.confirmedAt() == 0 && !contents.replay().isEmpty();
+  }
+
+  public boolean isRefused() {
+    return RegionSpec.REFUSED.equals(contents.manifest());
   }
 
   public Group group() {

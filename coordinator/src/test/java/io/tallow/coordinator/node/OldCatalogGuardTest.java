@@ -122,7 +122,10 @@ class OldCatalogGuardTest {
   void afterAnAcceptanceLeasesWaitUntilTheLeaderHasAnsweredADisk() throws IOException {
     machine.volume().create(OldCatalogGuard.ACCEPTED).close();
     startWith(9);
-    guard.pass(duties(null), () -> CompletableFuture.failedFuture(Leader.notLeader()), skips::add);
+    guard.pass(
+        duties(null),
+        () -> CompletableFuture.failedFuture(Leader.notLeader()),
+        (disk, _) -> skips.add(disk));
 
     assertThat(ask(new CoordinatorRequest.AcquireLease(DISK, 0))).isCompletedExceptionally();
   }
@@ -136,7 +139,7 @@ class OldCatalogGuardTest {
             guard.pass(
                 duties(stamp),
                 () -> CompletableFuture.failedFuture(Leader.notLeader()),
-                skips::add))
+                (disk, _) -> skips.add(disk)))
         .isCompletedExceptionally();
     world.runFor(Duration.ofSeconds(1));
     assertThat(guard.failure()).isNotDone();
@@ -209,9 +212,12 @@ class OldCatalogGuardTest {
   }
 
   private CompletableFuture<?> ask(CoordinatorRequest<?> request) {
-    return guard.pass(
-        request,
-        () -> CompletableFuture.completedFuture(new DiskDuties(false, List.of(), List.of())),
-        skips::add);
+    CompletableFuture<?> answer =
+        guard.pass(
+            request,
+            () -> CompletableFuture.completedFuture(new DiskDuties(false, List.of(), List.of())),
+            (disk, _) -> skips.add(disk));
+    world.runFor(Duration.ofSeconds(1));
+    return answer;
   }
 }

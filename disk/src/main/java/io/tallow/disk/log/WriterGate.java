@@ -1,6 +1,8 @@
 package io.tallow.disk.log;
 
 import io.tallow.disk.io.DiskCondition.Need;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.DiskRequest.AppendEntries;
 import io.tallow.wire.DiskRequest.AppendStatus;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 
 /**
@@ -34,6 +37,15 @@ public final class WriterGate {
     CompletableFuture<Done> lastWrite = CompletableFuture.completedFuture(Done.DONE);
   }
 
+  /** Whether a writer can have been served in this boot. */
+  private enum Use {
+    NOT_YET,
+    SERVING,
+    /** A salvage has found it unused, and it stays so until the salvage has committed. */
+    SHUT
+  }
+
+  private final AtomicReference<Use> use = new AtomicReference<>(Use.NOT_YET);
   private final LogStore store;
   private final long bootId;
   private final List<Long> earlierBoots;
@@ -126,6 +138,26 @@ public final class WriterGate {
         bootId, store.intactEnd(lease, firstEntry), store.endEntry(lease), earlierBoots);
   }
 
+  /**
+   * A start fences every log. If the node has served no leader or writer since, this keeps it so
+   * until {@link #open}, and gives true.
+   */
+  public boolean shutIfUnused() {
+    return leaveUnused(Use.SHUT) == Use.SHUT;
+  }
+
+  /** A leader whose catalog is confirmed has given the node its duties. */
+  public void open() {
+    use.set(Use.SERVING);
+  }
+
+  private Use leaveUnused(Use next) {
+    if (use.get() == Use.NOT_YET) {
+      use.compareAndSet(Use.NOT_YET, next);
+    }
+    return use.get();
+  }
+
   public void setDraining(boolean on) {
     draining = on;
   }
@@ -161,6 +193,9 @@ public final class WriterGate {
     }
     if (expectedBootId != bootId) {
       return AppendStatus.RESTARTED;
+    }
+    if (leaveUnused(Use.SERVING) == Use.SHUT) {
+      throw new TallowException(ErrorCode.UNAVAILABLE, "the disk node waits for a salvage");
     }
     if (draining || standingAside || misplaced.contains(lease)) {
       return AppendStatus.ACCEPTED_LEAVING;

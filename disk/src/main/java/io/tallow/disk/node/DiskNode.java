@@ -280,6 +280,7 @@ public final class DiskNode {
         case DiskRequest.TakeStock _ ->
             CompletableFuture.completedFuture(
                 new DiskRequest.Stock(
+                    gate.shutIfUnused(),
                     logs.leases().stream().map(logs::held).toList(),
                     objects.regionIds().stream().map(objects::list).toList(),
                     withdrawals.all()));

@@ -161,6 +161,7 @@ public final class Upkeep {
             COORDINATOR_LIMIT)
         .thenApply(duties -> {
           stamp.note(duties.stamp());
+          gate.open();
           return duties;
         });
   }

@@ -209,7 +209,7 @@ public final class RowBuilder {
     fieldCount = kept;
   }
 
-  private boolean isNullMark(int field, int cell) {
+  boolean isNullMark(int field, int cell) {
     if ((cell & Cells.IN_TAIL) != Cells.IN_TAIL) {
       return false;
     }

@@ -84,6 +84,25 @@ public final class RowRules {
     return null;
   }
 
+  /** Whether each of a stored row's values, but for the NULLs, is one that its type holds. */
+  public boolean hasTypesOf(RowBuilder row) {
+    for (int i = 0; i < row.fieldCount; i++) {
+      int position = Arrays.binarySearch(ids, FieldKind.columnId(row.fields[i]));
+      if (position >= 0
+          && !row.isNullMark(row.fields[i], row.cells[i])
+          && !fits(declared.get(position), row.cells[i], row.tail.array())) {
+        return false;
+      }
+    }
+    for (Column tag : declaredTags) {
+      String value = valueOf(tag.id(), row);
+      if (value != null && !tag.isHidden() && !fits(tag, value)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether the row leaves out a field for which it matters whether the row is new. */
   public boolean isPartial(RowBuilder row) {
     for (FieldDefault each : ofNewRows) {

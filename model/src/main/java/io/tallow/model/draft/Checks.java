@@ -1,5 +1,6 @@
 package io.tallow.model.draft;
 
+import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import org.jspecify.annotations.Nullable;
@@ -44,5 +45,15 @@ public final class Checks {
 
   static TallowException invalid(String message) {
     return new TallowException(ErrorCode.INVALID_DEFINITION, message);
+  }
+
+  /** A row with a repeated serial key would merge into the earlier one. */
+  public static void checkSerialPast(Column serial, long next, long greatest) {
+    if (next <= greatest) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          "RESTART WITH needs a value above %d, the greatest that column \"%s\" is known to have had"
+              .formatted(greatest, serial.name()));
+    }
   }
 }

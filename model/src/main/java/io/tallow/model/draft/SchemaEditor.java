@@ -275,6 +275,8 @@ public final class SchemaEditor {
           redeclare(column, old -> old.withDefault(byDefault));
       case AlterAction.SetNotNull(String column, boolean notNull) ->
           setNotNull(columns.require(column), notNull);
+      case AlterAction.RestartSerial(String column, long next) ->
+          restartSerial(columns.require(column), next);
       case AlterAction.SetComment(String column, String comment) -> {
         if (column == null) {
           Checks.checkText("a comment", comment);
@@ -315,6 +317,19 @@ public final class SchemaEditor {
   private void redeclare(String column, UnaryOperator<Declaration> change) {
     Column old = columns.require(column);
     columns.redeclare(old, change.apply(old.declaration()));
+  }
+
+  private void restartSerial(Column column, long next) {
+    Declaration.Type type = column.declaration().type();
+    if (!column.declaration().hasDefault(Declaration.Default.Kind.SERIAL)) {
+      throw Checks.invalid("column \"" + column.name() + "\" is not a serial column");
+    }
+    if (type != null && next > type.greatest()) {
+      throw new TallowException(
+          ErrorCode.OUT_OF_RANGE, next + " is out of range for column \"" + column.name() + "\"");
+    }
+    Checks.checkSerialPast(column, next, declared.lastSerial());
+    declared = declared.withNextSerial(next);
   }
 
   private void setNotNull(Column column, boolean notNull) {

@@ -35,6 +35,15 @@ final class Widening {
     };
   }
 
+  /** Whether a wider type would keep the column's id, because it is stored alike. */
+  static boolean canHappenInPlace(Column column) {
+    Declaration.Type type = column.declaration().type();
+    return column.declaration().length() > 0
+        || type == Declaration.Type.SMALLINT
+        || type == Declaration.Type.INTEGER
+        || (type != null && column.role() == ColumnRole.TAG);
+  }
+
   /** Whether two of the old type's values can become one. */
   static boolean rounds(Column old, Column next) {
     return ValueType.shownFor(next) == ValueType.DOUBLE

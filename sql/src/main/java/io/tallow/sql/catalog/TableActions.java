@@ -90,6 +90,8 @@ final class TableActions {
       }
       case Definition.SetNotNull(Name column, boolean notNull) ->
           out.accept(new AlterAction.SetNotNull(exact(column), notNull));
+      case Definition.RestartSerial(Name column, long next) ->
+          out.accept(new AlterAction.RestartSerial(exact(column), next));
       case Definition.AddPrimaryKey(Name name, List<Name> key) -> {
         out.accept(new AlterAction.AddPrimaryKey(key.stream().map(this::exact).toList()));
         if (name != null) {

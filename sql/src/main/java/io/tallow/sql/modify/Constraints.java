@@ -13,6 +13,7 @@ import io.tallow.model.SeenTable;
 import io.tallow.model.TableDeclaration.Index;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.draft.Checks;
 import io.tallow.model.draft.NewConstraints;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
@@ -50,11 +51,6 @@ import java.util.stream.Collectors;
 
 /** Checks a table's rows, as the session sees them, against NOT NULL and UNIQUE. */
 public final class Constraints {
-  private static final long MOST_SKIPPED_VALUES = 1_000_000_000;
-
-  /** One share is skipped after an accepted loss, so that a narrow type does not run out. */
-  private static final int SHARES_OF_VALUES_LEFT = 8;
-
   private final Session session;
   private final TableSchema table;
   private final ColumnIds ids = new ColumnIds();
@@ -81,9 +77,33 @@ public final class Constraints {
    * Otherwise it has the commit fail if anyone writes to the table meanwhile.
    */
   public static CompletableFuture<?> requireMetByStoredRows(Session session, TableSchema before) {
+    TableSchema after = session.transaction().block().drafted(before);
+    return requireRestartPastRows(session, before, after)
+        .thenCompose(_ -> requireAdded(session, NewConstraints.between(before, after), after));
+  }
+
+  /** Later rows raise the recorded value, which the commit compares again. */
+  private static CompletableFuture<?> requireRestartPastRows(
+      Session session, TableSchema before, TableSchema after) {
+    Column serial = after.serialColumn();
+    if (serial == null
+        || !before.declaration().serialInDoubt()
+        || after.declaration().serialInDoubt()) {
+      return completedFuture(after);
+    }
+    long next = after.declaration().lastSerial() + 1;
+    return check(
+        session,
+        after,
+        checks ->
+            checks
+                .greatestOf(serial)
+                .thenAccept(found -> Checks.checkSerialPast(serial, next, found)));
+  }
+
+  private static CompletableFuture<?> requireAdded(
+      Session session, NewConstraints added, TableSchema after) {
     Block block = session.transaction().block();
-    TableSchema after = block.drafted(before);
-    NewConstraints added = NewConstraints.between(before, after);
     if (added.isEmpty()) {
       return completedFuture(after);
     }
@@ -108,29 +128,26 @@ public final class Constraints {
                     .thenCompose(_ -> checks.requireAllUnique(added.unique()))));
   }
 
-  /** The greatest value that a table's serial column may have had. */
+  /** The greatest value that a table's serial column is known to have had. */
   static CompletableFuture<Long> lastSerial(Session session, TableSchema table) {
     long recorded = table.declaration().lastSerial();
     Column serial = table.serialColumn();
     if (serial == null || !table.declaration().serialInDoubt()) {
       return completedFuture(recorded);
     }
-    var checks = new Constraints(session, table);
-    Expression value = checks.shown(serial);
-    Expression.Column greatest = checks.ids.next(value.type());
-    var max = new Reduction.Plain(Aggregate.Function.MAX, List.of(value), false);
-    return checks
-        .rows(new Node.Group(checks.source, Map.of(), Map.of(greatest, max)), List.of(greatest))
-        .thenApply(rows -> rows.getFirst().getFirst())
-        .thenApply(found -> found.hasValue() ? Math.max(recorded, found.asLong()) : recorded)
-        .thenApply(known -> pastLostValues(serial, known));
+    return new Constraints(session, table)
+        .greatestOf(serial)
+        .thenApply(found -> Math.max(recorded, found));
   }
 
-  /** Clients and other tables may still have the values of rows that were lost or deleted. */
-  private static long pastLostValues(Column serial, long known) {
-    Declaration.Type type = serial.declaration().type();
-    long left = (type == null ? Long.MAX_VALUE : type.greatest()) - known;
-    return known + Math.clamp(left / SHARES_OF_VALUES_LEFT, 0, MOST_SKIPPED_VALUES);
+  /** Gives 0 for an empty table. */
+  private CompletableFuture<Long> greatestOf(Column serial) {
+    Expression value = shown(serial);
+    Expression.Column greatest = ids.next(value.type());
+    var max = new Reduction.Plain(Aggregate.Function.MAX, List.of(value), false);
+    return rows(new Node.Group(source, Map.of(), Map.of(greatest, max)), List.of(greatest))
+        .thenApply(rows -> rows.getFirst().getFirst())
+        .thenApply(found -> found.hasValue() ? found.asLong() : 0);
   }
 
   /** Its statement has already changed the block, and so must not be bound again. */

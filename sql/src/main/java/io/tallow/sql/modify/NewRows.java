@@ -11,6 +11,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.draft.Checks;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Identifiers;
 import io.tallow.model.expression.NullMark;
 import io.tallow.model.expression.StoredValues;
 import io.tallow.model.expression.ValueType;
@@ -179,6 +180,16 @@ final class NewRows {
   private Constant defaultOf(Column column, GivenRow row) {
     ZoneId zone = session.settings().zone();
     if (column.equals(serial)) {
+      if (table.declaration().serialInDoubt()) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            "after accept-loss, the next value of \"%s\" is unknown, and %d is the greatest known; run ALTER TABLE %s ALTER %s RESTART WITH a value above all that were ever given out"
+                .formatted(
+                    column.name(),
+                    lastSerial,
+                    Identifiers.quote(table.name()),
+                    Identifiers.quote(column.name())));
+      }
       return StoredValues.parse(column, Long.toUnsignedString(++lastSerial), zone);
     }
     return column.declaration().hasDefault(Declaration.Default.Kind.RANDOM_UUID)

@@ -1,5 +1,8 @@
 package io.tallow.sql.parse;
 
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueText;
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
@@ -7,6 +10,7 @@ import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
 import io.tallow.sql.syntax.TypeName;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -194,6 +198,11 @@ final class TableParser {
     boolean notNull = tokens.accept("set", "not", "null");
     if (notNull || tokens.accept("drop", "not", "null")) {
       return new Definition.SetNotNull(column, notNull);
+    }
+    if (tokens.accept("restart")) {
+      tokens.accept("with");
+      Constant next = ValueText.parse(ValueType.BIGINT, tokens.value(), ZoneOffset.UTC);
+      return new Definition.RestartSerial(column, next.asLong());
     }
     tokens.accept("set", "data");
     tokens.refuseUnless("type", "ALTER COLUMN ... ");

@@ -21,7 +21,7 @@ public sealed interface Definition extends Statement {
                   switch (action) {
                     case AddColumn add ->
                         add.column().notNull() || add.column().byDefault() != null;
-                    case SetDefault _, SetNotNull _, SetType _, AddIndex _ -> true;
+                    case SetDefault _, SetNotNull _, SetType _, RestartSerial _, AddIndex _ -> true;
                     default -> false;
                   });
       default -> false;
@@ -150,6 +150,8 @@ public sealed interface Definition extends Statement {
   record SetDefault(Name column, @Nullable Syntax value) implements Action {}
 
   record SetNotNull(Name column, boolean notNull) implements Action {}
+
+  record RestartSerial(Name column, long next) implements Action {}
 
   record AddPrimaryKey(@Nullable Name constraint, List<Name> columns) implements Action {}
 

@@ -9,6 +9,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.batch.RowRules;
 import io.tallow.wire.ChangeId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -157,8 +158,12 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
     return withRows((row, firstTagId) -> range.contains(row.key(firstTagId)));
   }
 
-  /** After an accepted loss, a table may lack the default under which a NULL was logged. */
-  Change withoutNullsUnknownTo(TableSchema table) {
+  /**
+   * After an accepted loss, a table may lack the default under which a NULL was logged, or the
+   * wider type of a value. Those were written since the older catalog, and are lost with it.
+   */
+  Change readableAs(TableSchema table) {
+    RowRules rules = RowRules.of(table).orElse(null);
     return withRows((row, _) -> {
       row.removeNullMarks(id ->
           table.columns().stream()
@@ -166,7 +171,7 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
                   column.id() == id
                       && !column.isHidden()
                       && column.declaration().fallback() == null));
-      return true;
+      return rules == null || rules.hasTypesOf(row);
     });
   }
 

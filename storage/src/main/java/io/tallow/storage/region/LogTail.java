@@ -27,6 +27,11 @@ public final class LogTail {
     inherited = true;
   }
 
+  /** Calls for a flush, though it may have no rows to store. */
+  public void requireFlush() {
+    dirty = true;
+  }
+
   public boolean isDirty() {
     return dirty;
   }

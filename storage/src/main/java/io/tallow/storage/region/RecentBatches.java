@@ -11,9 +11,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,37 +39,6 @@ public final class RecentBatches {
 
   private record Entry(ChangeId id, TryMark mark) {}
 
-  /** What a manifest's section says of the flush that wrote it. */
-  static final class Flushed {
-    private long epoch;
-    private TryMark forgotten = NOTHING;
-    private final Set<Entry> entries = new LinkedHashSet<>();
-
-    Flushed(byte[] section) {
-      ByteBuffer bytes = ByteBuffer.wrap(section);
-      if (bytes.hasRemaining()) {
-        epoch = bytes.getLong();
-        forgotten = readMark(bytes);
-      }
-      while (bytes.hasRemaining()) {
-        entries.add(new Entry(new ChangeId(bytes.getLong(), bytes.getLong()), readMark(bytes)));
-      }
-    }
-
-    /**
-     * Whether the flush surely holds a change. A batch that was logged later has a later deadline
-     * than all that were forgotten, unless those were forgotten for want of room.
-     */
-    boolean holds(Change change, long loggedUnder) {
-      Entry entry = entryOf(change, loggedUnder);
-      if (entry == null || loggedUnder != epoch) {
-        return loggedUnder < epoch;
-      }
-      return entries.contains(entry)
-          || (entries.size() < MOST_STORED && !entry.mark.isAfter(forgotten));
-    }
-  }
-
   private final long epoch;
   private final Deque<Entry> stored = new ArrayDeque<>(0);
   private final Deque<Entry> beingLogged = new ArrayDeque<>(0);
@@ -96,10 +63,12 @@ public final class RecentBatches {
     stored.clear();
     forgotten = NOTHING;
     forgottenOfEarlierEpochs = NOTHING;
-    var flushed = new Flushed(section);
-    if (flushed.epoch < epoch) {
-      noteForgotten(flushed.forgotten);
-      flushed.entries.forEach(entry -> add(stored, entry));
+    ByteBuffer bytes = ByteBuffer.wrap(section);
+    if (bytes.hasRemaining() && bytes.getLong() < epoch) {
+      noteForgotten(readMark(bytes));
+      while (bytes.hasRemaining()) {
+        add(stored, new Entry(new ChangeId(bytes.getLong(), bytes.getLong()), readMark(bytes)));
+      }
     }
   }
 

@@ -94,11 +94,21 @@ public final class Regions {
     CompletableFuture<?> ready = opened(targets);
     for (Target target : targets) {
       Region region = find(target);
+      if (region != null && isRefused(region.spec(), target)) {
+        return CompletableFuture.failedFuture(RegionSpec.refusalOf(region.spec().schema().name()));
+      }
       if (region != null && region.hasOverdueWrite(services.loop())) {
         ready = ready.runAfterBothAsync(region.writesApplied(), () -> {}, services.loop());
       }
     }
     return ready;
+  }
+
+  /** A marked region may have been truncated off, and its table be readable again. */
+  private static boolean isRefused(RegionSpec spec, Target target) {
+    return spec.isRefused()
+        && spec.mark() == RegionSpec.Mark.NONE
+        && spec.schema().version() == target.version();
   }
 
   public CompletableFuture<Applied> apply(ApplyRegions command) {

@@ -27,7 +27,6 @@ final class Replay {
   private final RecentBatches recent;
   private final LogPages pages;
   private final Deque<Logged> unapplied = new ArrayDeque<>(0);
-  private final FlushedRecords flushedRecords = new FlushedRecords();
   private final ReplayMemory.Share memory;
   private final CompletableFuture<RegionStore> replayed = new CompletableFuture<>();
 
@@ -47,9 +46,15 @@ final class Replay {
     memory = services.replays().open();
   }
 
-  /** Opens the spec's manifest and replays its logs, reading the first page meanwhile. */
+  /**
+   * Opens the spec's manifest and replays its logs, reading the first page meanwhile. A refused
+   * region never opens.
+   */
   static CompletableFuture<RegionStore> whole(
       Services services, RegionSpec spec, RegionFolder folder, RecentBatches recent) {
+    if (spec.isRefused()) {
+      return new CompletableFuture<>();
+    }
     CompletableFuture<RegionStore> flushed =
         services
             .loop()
@@ -136,11 +141,8 @@ final class Replay {
   private RegionStore applyAll(RegionStore opened, List<Logged> changes) {
     for (Logged logged : changes) {
       Change change = Change.fromPayload(logged.payload());
-      if (flushedRecords.skips(opened, change, logged.span())) {
-        continue;
-      }
       if (logged.span().mayBeFlushed()) {
-        change = change.withoutNullsUnknownTo(spec.schema());
+        change = change.readableAs(spec.schema());
       }
       (logged.span().ancestor() == 0 ? change : change.within(spec.range())).applyTo(opened);
       recent.replayed(change, logged.span().epoch());

@@ -2,6 +2,7 @@ package io.tallow.storage.upkeep;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.model.version.Feature;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
@@ -31,6 +32,7 @@ public final class Housekeeper {
   private final Warmer warmer;
   private final AbandonedStages stages;
   private Loop.Timer nextRound;
+  private boolean flushesTypes;
 
   public Housekeeper(
       Services services, long lease, Regions regions, Supplier<LogPressure> pressure) {
@@ -102,13 +104,25 @@ public final class Housekeeper {
       if (compactor.wake(region)) {
         warmer.add(region);
       }
-      flusher.watch(region);
+      watchForFlushes(region);
       stages.watch(region);
     }
   }
 
+  /** An idle region must record its columns' types too, before a lost change can drop one. */
+  private void watchForFlushes(Region region) {
+    if (flushesTypes && region.state() == RegionState.SERVING && FlushMarks.lacksTypes(region)) {
+      region.tail().requireFlush();
+    }
+    flusher.watch(region);
+  }
+
   private void round() {
     nextRound = services.loop().scheduleOnTick(PERIOD, this::round);
+    if (!flushesTypes && services.coordinator().isOn(Feature.FLUSHED_COLUMNS)) {
+      flushesTypes = true;
+      regions.all().forEach(this::watchForFlushes);
+    }
     policy.reclaimFlushedRows();
     flusher.survey();
     compactor.startNext();

@@ -1,9 +1,7 @@
 package io.tallow.storage.upkeep;
 
 import io.tallow.engine.RegionStore;
-import io.tallow.engine.object.Section;
 import io.tallow.model.ErrorCode;
-import io.tallow.model.FlushMark;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.storage.region.Region;
@@ -306,12 +304,7 @@ public final class Rewriter {
     RegionFolder folder = region.folder();
     RegionSpec spec = region.spec();
     expiry.recordIn(rewrite);
-    // Until earlier owners' logs are flushed, the mark of the last manifest stays true.
-    if (flushedBefore != null || !region.tail().isInherited()) {
-      long entry = flushedBefore != null ? flushedBefore : region.tail().flushedBefore();
-      FlushMark last = FlushMark.of(region.store().section(Section.FLUSH_MARK));
-      rewrite.put(Section.FLUSH_MARK, last.next(spec.epoch(), entry, region.schema()).toSection());
-    }
+    FlushMarks.putIn(rewrite, region, flushedBefore, services.coordinator());
     long placementVersion = folder.beginRewrite(rewrite.onlyFreesRoom() || rewrite.holdsUpExpiry());
     return services
         .loop()

@@ -1,0 +1,93 @@
+package io.tallow.coordinator.disks;
+
+import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.FlushMark;
+import io.tallow.model.TableChange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.draft.CatalogDraft;
+import io.tallow.model.draft.DraftTable;
+import io.tallow.model.draft.LostColumns;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives tables the {@link LostColumns} under which their salvaged manifests were written. */
+final class SalvagedTables {
+  private static final Logger LOG = LoggerFactory.getLogger(SalvagedTables.class);
+
+  private record Neighbours(List<TableSchema> tables) implements CatalogDraft.Base {
+    @Override
+    public @Nullable TableSchema table(String name) {
+      return tables.stream().filter(each -> each.name().equals(name)).findAny().orElse(null);
+    }
+  }
+
+  private final ClusterState state;
+  private final Catalog catalog;
+  private final LongFunction<FlushMark> markOfRegion;
+
+  SalvagedTables(ClusterState state, LongFunction<FlushMark> markOfRegion) {
+    this.state = state;
+    this.catalog = state.catalog();
+    this.markOfRegion = markOfRegion;
+  }
+
+  List<Change> changesOf(Table table) {
+    TableSchema old = table.schema();
+    TableSchema changed = old;
+    List<Change> changes = new ArrayList<>();
+    for (long regionId : regionsReadBy(table)) {
+      try {
+        changed = LostColumns.repeat(markOfRegion.apply(regionId), changed);
+      } catch (TallowException tooWide) {
+        LOG.warn("refusing region {} of table {}: {}", regionId, old.name(), tooWide.getMessage());
+        changes.add(Salvage.refusalOf(regionId));
+      }
+    }
+    if (changed.equals(old)) {
+      return changes;
+    }
+    var draft = new CatalogDraft(old.databaseId(), new Neighbours(neighboursOf(table)));
+    changed = LostColumns.dropViews(draft, old, changed).after(TableChange.Kind.ROWS_REPLACED);
+    for (DraftTable view : draft.touched()) {
+      LOG.warn("dropping view {}, as the lost changes had", view.schema().name());
+      changes.add(new Change.TableRemoved(view.schema().id()));
+    }
+    if (table.dropped() != null) {
+      changes.add(new Change.TableKept(changed, table.dropped()));
+    } else if (table.visible()) {
+      changes.add(new Change.TableAltered(changed));
+      changes.add(new Change.TableMarked(table.id(), table.mark(), table.pending()));
+    } else {
+      changes.add(new Change.TablePrepared(changed));
+    }
+    return changes;
+  }
+
+  /** UNDROP can put the regions that a truncation took away under the table's definition again. */
+  private Collection<Long> regionsReadBy(Table table) {
+    Stream<Table> truncated =
+        catalog.droppedOf(table.schema().databaseId()).stream()
+            .filter(kept -> kept.dropped() != null && kept.dropped().truncatedFrom() == table.id());
+    return Stream.concat(Stream.of(table), truncated)
+        .flatMap(each -> state.regions().ofTable(each.id()).stream())
+        .map(region -> region.id())
+        .toList();
+  }
+
+  private List<TableSchema> neighboursOf(Table table) {
+    return catalog.tablesOf(table.schema().databaseId()).stream()
+        .filter(each -> table.visible() && each.visible())
+        .map(Table::schema)
+        .toList();
+  }
+}

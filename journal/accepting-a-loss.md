@@ -1,0 +1,66 @@
+# Accepting a loss: fence first, and refuse what cannot be proved
+
+**Problem.** After `accept-loss`, 0.5.1 guessed at what the lost history had done, and each guess had bred a known issue. It listed five:
+
+- Running storage nodes acknowledged writes until the first survey had fenced their logs, and those writes were lost.
+- Manifests of earlier releases were replayed by their batch ids, and splits without notes were inferred from hashes of objects.
+- A lost widening let a value exceed its type, and a lost default could show the value that is reserved for NULL.
+- Serial columns skipped a gap, which a large value could pass.
+- Three coordinators withdrew a write even if no disk could note that.
+
+The rule now is that a region opens only with a recorded fact for each of these, and is refused otherwise.
+
+## The fence
+
+| Option | Verdict |
+|---|---|
+| Each survey fences the logs that it finds, as in 0.5.1 | Writes are acknowledged until then, up to 2 s after the coordinator's start. |
+| A command marks the folders of stopped disk nodes, which then fence every log as they start | This was the plan. But a start already fences every log, through the boot id (S12). The mark would have added a command for each host, and a file whose end must agree with the leader's commit. |
+| **The leader accepts only disk nodes that have served nothing since their start** | Chosen. It is one state in `WriterGate` and one flag in the stock. `cluster down` and `up`, and `--role all`, need no new step. |
+
+With either of the last two, an operator who leaves disk nodes running is refused, and writes go on under the lost history meanwhile. A disk node that runs on behind a cut cannot be told from a stopped one, so stopping them stays the operator's step.
+
+The acceptance used to outlast the skip, since one more skip did no harm. A second salvage would now meet disk nodes that serve, and refuse. So the file goes before any disk node gets its duties.
+
+## Columns
+
+Only two changes give a column's id values that its earlier definition misreads: a widening that is stored alike, and a first default. Neither can be taken back, so the widest definition in any flush mark is right, and marks need no order among them.
+
+| For values that are only in the log | Verdict |
+|---|---|
+| A widening flushes first | This was the plan. `ALTER` would then need room on the disks, and every region a flush under a version that has not committed. |
+| **The replay leaves out rows that do not fit** | Chosen. Such a row was written after the older folder, so it is among the accepted losses. NULLs under a lost default were already left out there. |
+
+A mark lists every column, and not only those with a declared type. Otherwise a column that was widened to `BIGINT` and one that was dropped would look alike. A plain column takes 2 or 3 bytes.
+The first mark of version 6 does not know the columns that were dropped before it, so it records the id from which its list is complete. That is why idle regions flush once when version 6 is turned on.
+
+A view that reads a changed column would have barred the change, so the lost history had dropped it. The salvage drops it again. 0.5.1 kept the view and left the field unmended.
+
+## Data of earlier releases
+
+Refusing every manifest from before version 6 would have been the shortest rule, and would have refused every busy table of a cluster in mid-upgrade. Marks of 0.5.1 do list the fields with defaults, so they prove a table in which no column can be widened in place. Tables that collectors made are all of that kind.
+
+Such a mark lacks a field that 0.5.0 had dropped. So it counts only if the older folder's storage nodes ran 0.5.1, which `Build.isUpgraded` records. The same fact says whether every split left a note.
+A storage node's registration would overwrite it, and so waits for the salvage.
+
+A refused region gets a manifest name that no object can have. No owner can then open it, and no backup, split or compaction can take it for empty. A flag in the region's orders would have needed a check in each of those.
+
+**What no salvage can know.** Two lost histories that earlier releases ran leave no trace:
+
+- Under three coordinators, they could withdraw a write without a note. A disk that had stored the write then looks as it does when the write was kept. Its client got a 503, and it can appear. Only refusing every region with any log would prevent that.
+- The cluster went back from 0.5.1 to 0.5.0, gave a field a default and a NULL, dropped the field, and upgraded again.
+
+The flush at version 6 takes every region past the first, and its mark refuses the second.
+
+## Serial values
+
+A client can insert any value and delete its row, and a compaction leaves no trace of it. So no gap is safe, and the operator names the next value with PostgreSQL's `RESTART WITH`. Unlike there, it never goes back, since a repeated key merges rows here and raises no error.
+
+## Withdrawals
+
+A group now waits for a note as a lone coordinator did. While no replica can sync an empty file, the region's queries wait.
+Our first test of this passed without the fix: the simulator's loss of power had kept a note that was never synced. The test now removes such files.
+
+## Tests
+
+`SalvageTest`, `LostFlushTest`, `WithdrawnWritesTest` and `AcceptedLossTest`. With the earlier code, 22 of the 77 simulated cases failed.

@@ -1,0 +1,43 @@
+package io.tallow.storage.upkeep;
+
+import io.tallow.engine.RegionStore;
+import io.tallow.engine.object.Section;
+import io.tallow.model.FlushMark;
+import io.tallow.model.version.Feature;
+import io.tallow.storage.region.Region;
+import io.tallow.wire.node.CoordinatorClient;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a region's {@link FlushMark} true from one manifest to the next. */
+final class FlushMarks {
+  private FlushMarks() {}
+
+  /** {@code flushedBefore} is null unless the rewrite is a flush. */
+  static void putIn(
+      RegionStore.Rewrite rewrite,
+      Region region,
+      @Nullable Long flushedBefore,
+      CoordinatorClient coordinator) {
+    FlushMark mark = lastOf(region);
+    // Until earlier owners' logs are flushed, the last manifest's place in them stays true.
+    if (flushedBefore != null || !region.tail().isInherited()) {
+      long entry = flushedBefore != null ? flushedBefore : region.tail().flushedBefore();
+      mark = mark.at(region.spec().epoch(), entry);
+    }
+    if (!mark.equals(FlushMark.NONE)) {
+      boolean withTypes = coordinator.isOn(Feature.FLUSHED_COLUMNS);
+      rewrite.put(Section.FLUSH_MARK, mark.under(region.schema(), withTypes).toSection());
+    }
+  }
+
+  /** Whether its manifest is from before cluster version 6. */
+  static boolean lacksTypes(Region region) {
+    return !lastOf(region).hasTypes();
+  }
+
+  private static FlushMark lastOf(Region region) {
+    return region.folder().manifest() == null
+        ? FlushMark.ofEmptyRegion()
+        : FlushMark.of(region.store().section(Section.FLUSH_MARK));
+  }
+}

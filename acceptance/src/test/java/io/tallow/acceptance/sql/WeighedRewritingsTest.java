@@ -138,6 +138,39 @@ class WeighedRewritingsTest extends InDatabase {
   }
 
   @Test
+  void listedTimesAreNoRange() throws SQLException {
+    String hours = "generate_series(TIMESTAMPTZ '2026-01-02', '2026-01-02 23:00', '1h')";
+    for (String rows :
+        List.of(
+            "JOIN " + hours + " t ON t = time",
+            "WHERE time IN (SELECT * FROM " + hours + ")",
+            "JOIN assets ON until = time")) {
+      refused("SELECT KWH(kw) FROM fleet f " + rows, "looked up by time");
+    }
+  }
+
+  @Test
+  void aMaterializedViewIsJoinedAsATable() throws SQLException {
+    run(
+        "CREATE MATERIALIZED VIEW hourly AS SELECT date_trunc('hour', time) AS hour, avg(price) AS price FROM prices GROUP BY 1");
+    gives(
+        "SELECT KWH(kw * price) FROM fleet f JOIN hourly ON hour = " + HOUR + " WHERE DAY",
+        110 * (14 * 2 + 10 * 3));
+  }
+
+  @Test
+  void anAsOfJoinMayMatchADayToo() throws SQLException {
+    run("CREATE TABLE bids (time TIMESTAMPTZ PRIMARY KEY, day DATE, price FLOAT8)");
+    run("INSERT INTO bids SELECT time, time::date, price FROM prices");
+    for (String on :
+        List.of("day = f.time::date AND p.time <= f.time", "p.time <= f.time AND day = f.time::date")) {
+      gives(
+          "SELECT KWH(kw * price) FROM fleet f ASOF JOIN bids p ON " + on + " WHERE f.DAY",
+          110 * (14 * 2 + 10 * 3));
+    }
+  }
+
+  @Test
   void aJoinByTimeFollowsTheSubquery() throws SQLException {
     String join = " JOIN prices p ON p.time = " + HOUR;
     refused(

@@ -59,8 +59,9 @@ final class JoinedRows {
     boolean isAsOf =
         scope instanceof Node.Top
             || (scope instanceof Node.Join join && join.kind() == Node.Kind.NEAREST);
-    return (pair.isEquality()
-            || (isAsOf && matches.stream().allMatch(each -> each.columns.equals(compared))))
+    boolean hasOneColumn =
+        matches.stream().allMatch(each -> each.pair.isEquality() || each.columns.equals(compared));
+    return (pair.isEquality() || (isAsOf && hasOneColumn))
         && matches.add(new Match(pair, compared, scope));
   }
 
@@ -86,8 +87,13 @@ final class JoinedRows {
    */
   boolean isLookup(Set<Column> own) {
     Comparison same = equality();
+    boolean hasRowOfSample =
+        same != null
+            && own.contains(same.right())
+            && rows instanceof Node.Table table
+            && table.time().equals(same.left());
     return isByTime()
-        && !(same != null && own.contains(same.right()))
+        && !hasRowOfSample
         && !(matches.size() == 1 && matches.getFirst().pair.isBelow());
   }
 

@@ -97,7 +97,7 @@ class HiddenTimesTest {
           CASE WHEN farm = 'b' THEN NULL WHEN power > 0 THEN power + 0 * HOUR END @ fleet r
           coalesce(power * (ARRAY[1, 2])[HOUR::int / 12 + 1], 0) @ fleet r
           CASE WHEN time::date IN (SELECT day FROM (VALUES (current_date), (NULL)) d (day)) THEN power ELSE 0 END @ fleet r
-          power * price @ fleet r JOIN (SELECT n, sign(n + 1) AS price FROM generate_series(0, 23) n) p ON n = HOUR
+          power * price @ fleet r JOIN (VALUES (8, 1), (9, 1)) p (n, price) ON n = HOUR
           p.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time AND p.time > r.time - INTERVAL '1 minute'
           p.power @ fleet r, LATERAL (SELECT power FROM fleet WHERE time <= r.time ORDER BY time DESC LIMIT 1) p
           (SELECT power FROM fleet WHERE time = date_trunc('hour', r.time)) @ fleet r
@@ -165,6 +165,10 @@ class HiddenTimesTest {
           s @ fleet r LEFT JOIN (SELECT time, sum(power) OVER (ORDER BY time) AS s FROM SAME) p ON p.time = r.time
           power @ fleet r JOIN (VALUES ('t01', NULL), ('t09', EIGHT)) a (id, until) ON id = turbine AND (until IS NULL OR time < until)
           power * price @ fleet r ASOF JOIN (VALUES (EIGHT, TEN, 1), (TEN, now(), 2)) p (since, until, price) ON since <= time AND until > time
+          power @ (SELECT * FROM fleet f WHERE NOT EXISTS (SELECT FROM fleet WHERE power = 0 AND time <= f.time LIMIT 1)) r
+          power * n @ fleet r JOIN generate_series(1, 8) n ON n = HOUR
+          p.power @ fleet r JOIN (SELECT CASE WHEN time < TEN THEN time END AS t, power FROM fleet) p ON t = time
+          p.power @ fleet r JOIN fleet p ON p.time = CASE WHEN HOUR < 9 THEN r.time END
           CASE WHEN day IS NULL THEN power END @ fleet r LEFT JOIN (VALUES (current_date), (NULL)) d (day) ON day = time::date
           """)
   void aShapeThatIsNotListedIsRefused(String value, String source) {

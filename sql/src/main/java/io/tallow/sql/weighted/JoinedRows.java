@@ -127,6 +127,8 @@ final class JoinedRows {
             || (rows instanceof Node.Expand list && list.input() instanceof Node.Values);
     Refusal.SUBQUERY_JOINED_BY_TIME.throwIf(
         (isByTime() && !isPlain) || Nodes.referenced(rows).stream().anyMatch(byTime::decide));
+    Refusal.TEST_OF_JOINED_TIME.throwIf(
+        matches.stream().anyMatch(each -> byTime.mayBlank(each.pair.toExpression())));
     Refusal.JOIN_BY_TIME_IN_SUBQUERY.throwIf(isByTime() && !isOpen);
   }
 

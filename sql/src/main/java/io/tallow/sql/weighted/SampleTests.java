@@ -109,7 +109,7 @@ final class SampleTests {
       case Node.Filter _, Node.Compute _ ->
           add(Nodes.inputs(node).getFirst(), scope, isNeeded, isOpen);
       case Node.Top top when top.keepsAll() -> add(top.input(), scope, isNeeded, isOpen);
-      case Node.Top top when isFirstForEachRow(top) -> add(top.input(), top, isNeeded, isOpen);
+      case Node.Top top when isFirstForEachRow(top) && !subqueries.contains(scope) -> add(top.input(), top, isNeeded, isOpen);
       case Node.Join join when join.kind() != Node.Kind.FULL -> {
         add(join.left(), scope, isNeeded, isOpen);
         addRight(join, scope, isNeeded, isOpen);
@@ -118,7 +118,7 @@ final class SampleTests {
     }
   }
 
-  /** PostgreSQL's way to write an as-of join. */
+  /** PostgreSQL's way to write an as-of join. Under EXISTS it would only test the time. */
   private static boolean isFirstForEachRow(Node.Top top) {
     return top.reach() == 1
         && top.partitionKeys() == 0
@@ -159,11 +159,11 @@ final class SampleTests {
     joined.forEach(each -> each.check(byTime));
     Refusal.NULL_BY_TIME.throwIf(inputs.stream().anyMatch(byLookup::mayBlank));
     Set<Column> weighed = Nodes.withSources(Expressions.columns(inputs), rows);
-    for (JoinedRows lookup : lookups) {
-      // A value that needs a missing row is missing data. Any other would only be hidden.
-      Refusal.SAMPLES_PICKED_BY_LOOKUP.throwIf(lookup.isNeeded() && !lookup.hasAny(weighed));
-      mayRunOut |= lookup.hasAny(weighed);
-    }
+    mayRunOut |= lookups.stream().anyMatch(each -> each.hasAny(weighed));
+    // A value that needs a missing row's field is missing data. Any other would only be hidden.
+    weighed.removeIf(byTime::decide);
+    Refusal.SAMPLES_PICKED_BY_LOOKUP.throwIf(
+        lookups.stream().anyMatch(each -> each.isNeeded() && !each.hasAny(weighed)));
     return spanning;
   }
 

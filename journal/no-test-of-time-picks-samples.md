@@ -1,5 +1,7 @@
 # No test of a time picks samples
 
+This is superseded by [A short list of shapes](a-short-list-of-shapes.md).
+
 **Problem.** A time-weighted aggregate holds a value across missing samples. So a range that is written anywhere but on the aggregate's own time gives a far too large answer. Three rounds of refusing known spellings each left others open.
 
 **Decision.** `HiddenTimes` turns the default round: a test of a time hides samples unless it is proved not to.

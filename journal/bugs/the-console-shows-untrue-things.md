@@ -14,3 +14,13 @@
 | A saved CSV had unexplained apostrophes | Only the manual told of them | The page does too |
 
 **Tests.** `ConsoleChartTest`, `ConsolePartialViewsTest` and `ConsoleEditorTest`, for all but the last.
+
+## Later finds
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A shifted or limited branch of a union had "no data" | The page compared lines by their last times, and `TimesRead` looked only at a union's first branch | A line is called silent only if the gateway sends `Tallow-Times`, which needs stored times and one range in all branches |
+| Each change that succeeded raised "Errors a second" | The reply that a statement is no query was counted as a failure | It counts as an answered query |
+| "The gateway does not answer" left open whether a change had run | The first request, which can change nothing, had failed | The page adds that no change was sent |
+
+`ConsoleChartTest` and `ConsoleEditorTest` hold these.

@@ -163,7 +163,8 @@ class WeighedRewritingsTest extends InDatabase {
     run("CREATE TABLE bids (time TIMESTAMPTZ PRIMARY KEY, day DATE, price FLOAT8)");
     run("INSERT INTO bids SELECT time, time::date, price FROM prices");
     for (String on :
-        List.of("day = f.time::date AND p.time <= f.time", "p.time <= f.time AND day = f.time::date")) {
+        List.of(
+            "day = f.time::date AND p.time <= f.time", "p.time <= f.time AND day = f.time::date")) {
       gives(
           "SELECT KWH(kw * price) FROM fleet f ASOF JOIN bids p ON " + on + " WHERE f.DAY",
           110 * (14 * 2 + 10 * 3));

@@ -109,7 +109,8 @@ final class SampleTests {
       case Node.Filter _, Node.Compute _ ->
           add(Nodes.inputs(node).getFirst(), scope, isNeeded, isOpen);
       case Node.Top top when top.keepsAll() -> add(top.input(), scope, isNeeded, isOpen);
-      case Node.Top top when isFirstForEachRow(top) && !subqueries.contains(scope) -> add(top.input(), top, isNeeded, isOpen);
+      case Node.Top top when isFirstForEachRow(top) && !subqueries.contains(scope) ->
+          add(top.input(), top, isNeeded, isOpen);
       case Node.Join join when join.kind() != Node.Kind.FULL -> {
         add(join.left(), scope, isNeeded, isOpen);
         addRight(join, scope, isNeeded, isOpen);

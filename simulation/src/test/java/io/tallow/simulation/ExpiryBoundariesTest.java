@@ -454,6 +454,16 @@ final class ExpiryBoundariesTest extends SqlStage {
   }
 
   @Test
+  void aNewOwnerDeletesExpiredRowsWithoutWaitingForAWindow() {
+    run(tableWithTtl("30 seconds"), "INSERT INTO t VALUES (now(), 'a', 1)");
+    stage.world.runFor(Duration.ofSeconds(10));
+    stage.cluster.machines().forEach(each -> stage.killForAWhile(each, Duration.ofSeconds(1)));
+    assertThat(count("t")).isEqualTo(1);
+    stage.world.runFor(Duration.ofMinutes(2));
+    assertThat(storedBytes()).isZero();
+  }
+
+  @Test
   void aBackupKeepsNoRowsOfOtherDatabases(@TempDir Path folder) {
     run(NO_WINDOW, tableWithTtl("1 year"), days(50, 100));
     suspendBackupOf(Stage.DATABASE, folder);

@@ -1,5 +1,8 @@
 package io.tallow.simulation;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TableSchema;
@@ -62,20 +65,25 @@ class LoneHost extends SqlStage {
     stage.world.runFor(Duration.ofSeconds(3));
   }
 
-  final void compact() {
+  final TableSchema table() {
     var catalog = stage.state().catalog();
-    TableSchema table = catalog.findTable(catalog.database(DATABASE).id(), "t").schema();
+    return catalog.findTable(catalog.database(DATABASE).id(), "t").schema();
+  }
+
+  final void compact() {
+    TableSchema table = table();
     Router router = stage.cluster.router(stage.cluster.machines(Role.GATEWAY).getFirst());
     stage.await(router.flush(table, router.mirror().table(table.id()).routes(), true, Stage.LIMIT));
   }
 
   /** Ends the log with entries as 0.5.1 writes them, and starts again. */
-  final void upgrade(Duration lead) {
+  final void upgrade(Duration lead, Change... last) {
     stage.consensus.rewriteEntries(bytes -> {
       Entry entry = Codec.decode(bytes, Entry.class);
+      List<Change> changes = new ArrayList<>(entry.changes());
+      changes.addAll(List.of(last));
       return Codec.encode(
-          new Entry(
-              entry.format(), entry.sequence(), entry.author(), entry.changes(), entry.events()));
+          new Entry(entry.format(), entry.sequence(), entry.author(), changes, entry.events()));
     });
     stage.until("no time is stored", () -> stage.cluster.committed().time() == null);
     restart(lead);

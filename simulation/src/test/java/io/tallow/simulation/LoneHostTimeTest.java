@@ -3,6 +3,9 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.model.ProvisionalExpiry;
+import io.tallow.model.TableSchema;
+import io.tallow.coordinator.state.Change;
 import io.tallow.wire.AdminRequest;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -165,6 +168,51 @@ final class LoneHostTimeTest extends LoneHost {
     assertThat(count("t")).isEqualTo(31);
     assertThat(Duration.ofNanos(clock().lagNanos()).minus(YEAR).abs())
         .isLessThan(Duration.ofMinutes(2));
+  }
+
+  @Test
+  void anUpgradeShowsTheRowsThatAFastClockHidProvisionally() {
+    run("INSERT INTO t VALUES (now(), 'b', 0)");
+    awaitUpkeep();
+    TableSchema t = table();
+    long fast = stage.world.wallNanos() + YEAR.toNanos();
+    long limit = fast - t.ttlNanos();
+    var hidden =
+        new TableSchema(
+            t.id(),
+            t.databaseId(),
+            t.name(),
+            t.version(),
+            t.additiveSince(),
+            t.columns(),
+            t.firstTagId(),
+            t.nextColumnId(),
+            2 * t.ttlNanos(),
+            limit,
+            null,
+            0,
+            0,
+            null,
+            null,
+            null,
+            t.declared(),
+            null,
+            new ProvisionalExpiry(limit, fast, t.ttlNanos(), limit - YEAR.toNanos()));
+    upgrade(Duration.ZERO, new Change.TableAltered(hidden.succeeding(t)));
+    awaitUpkeep();
+    assertThat(table().ttlNanos()).isEqualTo(hidden.ttlNanos());
+    assertThat(count("t")).isEqualTo(31);
+  }
+
+  @Test
+  void viewsStoreNewBucketsWhileTheTimeLags() {
+    run(viewWithTtl("none"));
+    restartAhead(WEEKEND);
+    String bytes = "SELECT bytes FROM system.rollups";
+    long before = (Long) rows(bytes).getFirst().getFirst();
+    run("INSERT INTO t SELECT now() - g * INTERVAL '1 hour', 'b', g FROM generate_series(3, 40) g");
+    stage.world.runFor(Duration.ofMinutes(3));
+    assertThat((Long) rows(bytes).getFirst().getFirst()).isGreaterThan(before);
   }
 
   private long bytesAfterCompaction() {

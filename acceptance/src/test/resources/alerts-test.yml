@@ -64,3 +64,16 @@ tests:
         exp_samples:
           - {labels: '{job="west", alertname="BackupOld"}', value: 1}
           - {labels: '{job="west", alertname="BackupFailed"}', value: 1}
+
+  - name: a clock is in doubt in either direction, but not after a short outage
+    interval: 1m
+    input_series:
+      - {series: 'tallow_expiry_lag_seconds{job="east"}', values: 600x30}
+      - {series: 'tallow_expiry_lag_seconds{job="west"}', values: 172800x30}
+      - {series: 'tallow_expiry_lag_seconds{job="north"}', values: -7200x30}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertstate="firing", alertname="ClockInDoubt"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{job="west"}', value: 1}
+          - {labels: '{job="north"}', value: 1}

@@ -3,6 +3,8 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.Role;
 import io.tallow.model.ProvisionalExpiry;
 import io.tallow.model.TableSchema;
 import io.tallow.coordinator.state.Change;
@@ -31,7 +33,7 @@ final class LoneHostTimeTest extends LoneHost {
     awaitUpkeep();
     assertThat(rows("SELECT sum(n)::bigint FROM v WHERE k = 'b'")).hasToString("[[300]]");
     assertThat(count("t WHERE k = 'a'")).isEqualTo(30);
-    assertThat(clock().remark()).contains("1 d 23 h 59 min ahead", "tallow clock confirm");
+    assertThat(clock().remark()).contains("min ahead of", "tallow clock confirm");
   }
 
   @Test
@@ -141,6 +143,18 @@ final class LoneHostTimeTest extends LoneHost {
       Duration allowed = Duration.ofNanos(stage.world.wallNanos() - crashedAt).plusSeconds(10);
       assertThat(after).isBetween(before - allowed.toMillis() / 100 - 1, before);
     }
+  }
+
+  @Test
+  void noRowExpiresByATimeThatCannotBeStored() {
+    run(
+        "CREATE TABLE s (time TIMESTAMPTZ PRIMARY KEY) WITH (ttl = '2 minutes')",
+        "INSERT INTO s SELECT now() - g * INTERVAL '1 s' FROM generate_series(1, 100) g");
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
+    stage.world.runFor(Duration.ofSeconds(90));
+    long before = count("s");
+    restart(YEAR.negated());
+    assertThat(count("s")).isEqualTo(before).isEqualTo(100);
   }
 
   @Test

@@ -45,6 +45,14 @@ class LoneClockTest {
     assertThat(leadAfter(STEP, Duration.ZERO)).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"-P365D, PT10S", "PT4S, PT4S", "P365D, PT10S"})
+  void aStartGoesOnFromTheLatestTimeThatNodesMayHaveUsed(Duration clockLead, Duration skipped) {
+    ClusterTime stored = ClusterTime.startingAt(START, false);
+    assertThat(LoneClock.resumed(stored, START + clockLead.toNanos()).nanos())
+        .isEqualTo(START + skipped.toNanos());
+  }
+
   /** Runs with the clock ahead by so much, and returns by how much the time then is. */
   private Duration leadAfter(Duration running, Duration clockLead) {
     for (long i = 0; i < running.dividedBy(STEP); i++) {

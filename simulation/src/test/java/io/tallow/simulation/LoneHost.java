@@ -1,9 +1,7 @@
 package io.tallow.simulation;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.replica.Entry;
+import io.tallow.coordinator.state.Change;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.AdminRequest;
@@ -11,6 +9,8 @@ import io.tallow.wire.Codec;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A simulated cluster on one host, whose clock tests can set. Its undrop window is 5 seconds. */
 class LoneHost extends SqlStage {

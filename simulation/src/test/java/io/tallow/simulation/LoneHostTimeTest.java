@@ -3,12 +3,13 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallow.wire.simulated.Machine;
-import io.tallow.wire.Role;
+import io.tallow.coordinator.state.Change;
 import io.tallow.model.ProvisionalExpiry;
 import io.tallow.model.TableSchema;
-import io.tallow.coordinator.state.Change;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -165,6 +166,19 @@ final class LoneHostTimeTest extends LoneHost {
     assertThat(count("t")).isEqualTo(31);
     setClockAhead(Duration.ZERO);
     assertThat(clock().remark()).isNull();
+  }
+
+  @Test
+  void anAcceptedLossTurnsTheTimeBackNoFurtherThanTheLastRewrite() throws IOException {
+    awaitUpkeep();
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    confirmOutageOf(WEEKEND);
+    run(days(0, 0));
+    awaitUpkeep();
+    stage.acceptLoss(stage.leader(), loseLaterEntries);
+    awaitUpkeep();
+    assertThat(Duration.ofNanos(clock().lagNanos())).isLessThan(Duration.ofMinutes(3));
+    assertThat(count("t")).isEqualTo(29);
   }
 
   @Test

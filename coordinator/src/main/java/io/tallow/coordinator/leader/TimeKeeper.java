@@ -19,7 +19,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has the cluster's time stored, and gives a cluster of an earlier release its first. */
+/** Has the cluster's time stored, and starts it from the rows where a lone host has none. */
 final class TimeKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(TimeKeeper.class);
 
@@ -31,7 +31,7 @@ final class TimeKeeper {
 
   private final Workspace workspace;
   private final ClusterClock clock;
-  private final long startedAt;
+  private long waitingSince;
   private long openSince;
   private boolean wasInDoubt;
 
@@ -41,12 +41,15 @@ final class TimeKeeper {
   TimeKeeper(Workspace workspace) {
     this.workspace = workspace;
     clock = workspace.clock();
-    startedAt = workspace.term().nanoTime();
-    openSince = startedAt;
+    waitingSince = workspace.term().nanoTime();
+    openSince = waitingSince;
   }
 
   void advance() {
-    if (clock.needsFirstTime() && haveRegionsTold()) {
+    if (!clock.needsFirstTime()) {
+      waitingSince = workspace.term().nanoTime();
+      openSince = waitingSince;
+    } else if (haveRegionsTold()) {
       clock.startFromRows();
     }
     if (clock.needsStoring()) {
@@ -72,7 +75,7 @@ final class TimeKeeper {
       openSince = now;
     }
     return now - openSince > TIME_TO_ANSWER.toNanos()
-        || (now - startedAt > PATIENCE.toNanos() && clock.hasHeardOfRows());
+        || (now - waitingSince > PATIENCE.toNanos() && clock.hasHeardOfRows());
   }
 
   /** After a restart, the state still shows the confirmations of owners that have gone. */

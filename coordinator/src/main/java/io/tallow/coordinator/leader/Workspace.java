@@ -288,6 +288,9 @@ public final class Workspace implements Host<Task, Change> {
       throw bug;
     }
     writer.add(change);
+    if (change instanceof Change.HistorySkipped) {
+      clock.forget();
+    }
     if (change instanceof Change.DatabaseSet) {
       term.soon(() -> chores().run(checkRestores));
     }

@@ -36,6 +36,7 @@ public final class ClusterClock {
   private final TopologyMemo<Boolean> isOnOneHost;
   private ClusterTime time = ClusterTime.UNKNOWN;
   private long readAt;
+  private boolean isStoredTimeLost;
   private @Nullable LoneClock lone;
   private long latestOfNodes = Probe.UNKNOWN_TIME;
   private long deletableNanos = Probe.UNKNOWN_TIME;
@@ -80,7 +81,7 @@ public final class ClusterClock {
     if (agreed == Probe.UNKNOWN_TIME) {
       return ClusterTime.UNKNOWN;
     }
-    ClusterTime before = last.isKnown() ? last : stored.get();
+    ClusterTime before = last.isKnown() ? last : stored();
     if (before == null) {
       return ClusterTime.startingAt(agreed, hasTables());
     }
@@ -97,7 +98,7 @@ public final class ClusterClock {
     if (lone != null) {
       return lone.next(last, wall, now);
     }
-    ClusterTime before = last.isKnown() ? last : stored.get();
+    ClusterTime before = last.isKnown() ? last : stored();
     return before == null ? last : goOnFrom(LoneClock.resumed(before, wall), now);
   }
 
@@ -110,9 +111,22 @@ public final class ClusterClock {
     return !state.catalog().tables().isEmpty();
   }
 
-  /** Whether this is a lone host with the data of an earlier release, and no time to go on from. */
+  /** Whether this is a lone host with data, and no time to go on from. */
   public boolean needsFirstTime() {
     return isOnOneHost.get() && !time().isKnown();
+  }
+
+  /** After an accepted loss the regions may have gone by a later time, so it starts from theirs. */
+  public void forget() {
+    if (isOnOneHost.get()) {
+      isStoredTimeLost = true;
+      time = ClusterTime.UNKNOWN;
+      lone = null;
+    }
+  }
+
+  private @Nullable ClusterTime stored() {
+    return isStoredTimeLost && !time.isKnown() ? null : stored.get();
   }
 
   public boolean hasHeardOfRows() {
@@ -152,13 +166,13 @@ public final class ClusterClock {
   /** Returns the time for the next entry. An entry of a leader that knows none keeps the last. */
   public @Nullable ClusterTime toStore() {
     ClusterTime present = time();
-    return present.isKnown() ? present : stored.get();
+    return present.isKnown() ? present : stored();
   }
 
   /** Whether an entry is due for the time's sake alone. */
   public boolean needsStoring() {
     ClusterTime present = time();
-    ClusterTime last = stored.get();
+    ClusterTime last = stored();
     return present.isKnown()
         && (last == null || Math.abs(present.nanos() - last.nanos()) > STORING_PERIOD.toNanos());
   }
@@ -169,7 +183,7 @@ public final class ClusterClock {
     if (!isOnOneHost.get()) {
       return present;
     }
-    ClusterTime last = stored.get();
+    ClusterTime last = stored();
     return last == null
         ? ClusterTime.UNKNOWN
         : present.until(Math.min(present.untilNanos(), LoneClock.limitOf(last)));

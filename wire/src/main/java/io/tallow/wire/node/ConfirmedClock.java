@@ -19,6 +19,7 @@ public final class ConfirmedClock {
   private ClusterTime reading = ClusterTime.UNKNOWN;
   private long readAt;
   private Probe.@Nullable Retention retention;
+  private boolean leaderKnowsTime;
   private long latestInRegions = Probe.UNKNOWN_TIME;
 
   /** By how much a lone host's clock was ahead of the reading. */
@@ -31,10 +32,10 @@ public final class ConfirmedClock {
   public void confirm(Probe probe) {
     retention = probe.retention();
     long told = probe.wallNanos();
+    leaderKnowsTime = told != Probe.UNKNOWN_TIME;
     long now = loop.nanoTime();
     long age = now - readAt;
-    if (told == Probe.UNKNOWN_TIME
-        || (told < reading.nanosAfter(age) && age <= PRECEDENCE.toNanos())) {
+    if (!leaderKnowsTime || (told < reading.nanosAfter(age) && age <= PRECEDENCE.toNanos())) {
       return;
     }
     if (retention != null && retention.time() != null) {
@@ -57,9 +58,10 @@ public final class ConfirmedClock {
    * time yet goes by its regions' data, and its leader then starts from that.
    */
   public long agreedNanos() {
-    return reading.isKnown() || !isOnOneHost()
-        ? reading.nanosAfter(loop.nanoTime() - readAt)
-        : Math.clamp(loop.wallNanos(), Probe.UNKNOWN_TIME, latestInRegions);
+    long told = reading.nanosAfter(loop.nanoTime() - readAt);
+    return isOnOneHost() && !leaderKnowsTime
+        ? Math.max(told, Math.min(loop.wallNanos(), latestInRegions))
+        : told;
   }
 
   public Expiry expiry(Duration undropWindow) {

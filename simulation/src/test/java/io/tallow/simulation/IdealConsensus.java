@@ -1,5 +1,9 @@
 package io.tallow.simulation;
 
+import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Network;
+import io.tallow.coordinator.raft.RaftConfig.Peer;
+import io.tallow.coordinator.raft.SimulatedVoters;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
 import io.tallow.model.ErrorCode;
@@ -34,6 +38,7 @@ final class IdealConsensus {
   private final Map<String, Snapshot> savedSnapshots = new HashMap<>();
   private final Map<Integer, byte[]> expectedSnapshots = new HashMap<>();
   private final List<byte[]> undecided = new ArrayList<>();
+  private SimulatedVoters voters;
   private Replica mirror;
   private Runnable afterCommit = () -> {};
   private UnaryOperator<byte[]> rewrite = entry -> entry;
@@ -50,7 +55,21 @@ final class IdealConsensus {
     tick();
   }
 
+  /** Leaves elections and replication to real voters, and only feeds the mirror. Call it first. */
+  SimulatedVoters giveWayToVoters(List<Peer> members) {
+    voters = new SimulatedVoters(members, this::commit);
+    return voters;
+  }
+
+  /** Takes the environment of a process that is starting, and returns its node's. */
+  Environment share(String name, Environment process) {
+    return voters == null || !voters.isMember(name) ? process : new Environment(process.loop(), voters.share(name, process.network()), process.volume());
+  }
+
   Consensus join(String name, Machine machine, Loop loop) {
+    if (voters != null) {
+      return voters.join(name, loop);
+    }
     Participant participant = new Participant(name, machine, loop);
     participants.put(name, participant);
     return participant;
@@ -118,7 +137,7 @@ final class IdealConsensus {
   }
 
   Optional<String> leaderName() {
-    return Optional.ofNullable(leader).map(participant -> participant.name);
+    return voters != null ? voters.leaders().reversed().stream().findFirst() : Optional.ofNullable(leader).map(participant -> participant.name);
   }
 
   private void tick() {

@@ -49,7 +49,7 @@ class NarrowLinkTest {
         .toList();
   }
 
-  private static void addWideTables(Stage stage) {
+  static void addWideTables(Stage stage) {
     List<ColumnDefinition> columns = new ArrayList<>(Stage.createTable("any", 1).columns());
     IntStream.range(0, 900)
         .forEach(i -> columns.add(Stage.field("gearbox_bearing_temperature_" + i)));

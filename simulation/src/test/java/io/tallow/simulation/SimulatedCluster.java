@@ -1,5 +1,7 @@
 package io.tallow.simulation;
 
+import io.tallow.coordinator.raft.RaftConfig;
+import io.tallow.coordinator.raft.SimulatedVoters;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.LogQuorum;
 import io.tallow.coordinator.node.CoordinatorNode;
@@ -168,6 +170,14 @@ final class SimulatedCluster {
     cores.putAll(hosts);
     List.of(Role.DISK, Role.STORAGE, Role.GATEWAY).forEach(role -> add(role, hosts.size()));
     nodes.forEach((machine, node) -> machine.runOn(hosts.get(node.host())));
+  }
+
+  /** Has the coordinators elect by the real rules. Call it before any node boots. */
+  SimulatedVoters holdRealElections() {
+    return consensus.giveWayToVoters(
+        machines(Role.COORDINATOR).stream()
+            .map(machine -> new RaftConfig.Peer(nodes.get(machine).name(), machine.address()))
+            .toList());
   }
 
   /** Call it before any node boots. */
@@ -367,7 +377,7 @@ final class SimulatedCluster {
     }
     Node node = nodes.get(machine);
     LoggerFactory.getLogger(SimulatedCluster.class).info("boot {}", node.name());
-    Environment bare = machine.boot();
+    Environment bare = consensus.share(node.name(), machine.boot());
     PeerNetwork peers =
         new PeerNetwork(
             bare.loop(),

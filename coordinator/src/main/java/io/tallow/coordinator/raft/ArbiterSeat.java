@@ -40,7 +40,7 @@ final class ArbiterSeat {
         return CompletableFuture.completedFuture(true);
       });
     } else if (config.isArbiter() && self.isLeaderReady() && self.hasFourVoters()) {
-      field.successor().ifPresent(successor -> run(() -> self.handOver(successor)));
+      field.successor().ifPresent(successor -> run(() -> self.passLeadershipTo(successor)));
     } else if (!self.hasFourVoters() && self.hasAppliedArbiter()) {
       run(() -> {
         self.recordFourVoters();

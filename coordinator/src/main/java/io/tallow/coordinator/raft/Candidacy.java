@@ -113,7 +113,7 @@ final class Candidacy {
     LOG.warn(
         "handing leadership to {}: too few voters answer this host, or get its large packets; if they run, check its links and their MTU",
         successor);
-    loop.offload(() -> self.handOver(successor));
+    loop.offload(() -> self.passLeadershipTo(successor));
   }
 
   /**

@@ -17,7 +17,7 @@ final class Leadership {
 
   private final String name;
   private final Replica replica;
-  private @Nullable LocalMember self;
+  private @Nullable Voter self;
   private long appliedTerm = NONE;
   private long ledTerm = NONE;
   private @Nullable String followed;
@@ -28,7 +28,7 @@ final class Leadership {
   }
 
   /** Starts to watch a member, or with null stops for good. */
-  void watch(@Nullable LocalMember member) {
+  void watch(@Nullable Voter member) {
     self = member;
     refresh();
   }
@@ -43,9 +43,8 @@ final class Leadership {
     if (self == null) {
       return;
     }
-    DivisionInfo info = self.info();
     // The term is read last: it only grows, so the role cannot belong to a later one.
-    boolean leads = info.isLeader() && info.getCurrentTerm() == appliedTerm;
+    boolean leads = self.isLeader() && self.term() == appliedTerm;
     String leader = self.leader().filter(other -> !other.equals(name)).orElse(null);
     if (leads && ledTerm == appliedTerm) {
       return;

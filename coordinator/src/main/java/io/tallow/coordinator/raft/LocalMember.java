@@ -252,7 +252,7 @@ final class LocalMember implements Voter {
   }
 
   @Override
-  public CompletableFuture<RaftClientReply> handOver(String member) throws IOException {
+  public CompletableFuture<RaftClientReply> passLeadershipTo(String member) throws IOException {
     handingOverUntil = System.nanoTime() + Duration.ofMillis(2 * HAND_OVER_MILLIS).toNanos();
     return server.transferLeadershipAsync(
         new TransferLeadershipRequest(

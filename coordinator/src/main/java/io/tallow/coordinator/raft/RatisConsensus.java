@@ -104,7 +104,7 @@ public final class RatisConsensus implements Consensus {
 
   @Override
   public void handOver(String member) {
-    ask(self -> self.handOver(member));
+    ask(self -> self.passLeadershipTo(member));
   }
 
   @Override

@@ -83,7 +83,7 @@ interface Voter {
 
   void waitForVotesAsUsual();
 
-  CompletableFuture<?> handOver(String member) throws IOException;
+  CompletableFuture<?> passLeadershipTo(String member) throws IOException;
 
   boolean hasJustHandedOver();
 

@@ -100,7 +100,7 @@ class ElectionTest {
               !to.equals(former.address())
                   && request instanceof RaftRequest.Deliver delivery
                   && delivery.kind() == RaftRequest.Kind.APPEND);
-      sender.handOver(heir.member().server().getId().toString());
+      sender.passLeadershipTo(heir.member().server().getId().toString());
       await(() -> heir.leading);
 
       // Ratis stamps each chunk with the term that the sender has at that moment.

@@ -23,7 +23,7 @@ public final class Links {
 
   private record Impairment(long delayNanos, double packetLoss) {}
 
-  /** A machine's way out, with one queue for all its requests. */
+  /** A machine's way out, with one queue for all its messages. */
   private static final class Uplink {
     final long bytesASecond;
     long freeAt;
@@ -82,12 +82,12 @@ public final class Links {
     largestMessages.put(new Link(other, one), bytes);
   }
 
-  /** Has a machine's requests leave one after another, at this rate. */
+  /** Has a machine's messages leave one after another, at this rate. */
   public void narrow(Address from, long bytesASecond) {
     uplinks.put(from, new Uplink(bytesASecond));
   }
 
-  /** How long a request of a narrowed machine would now wait to leave. */
+  /** How long a message of a narrowed machine would now wait to leave. */
   public Duration backlog(Address from) {
     return Duration.ofNanos(Math.max(0, uplinks.get(from).freeAt - world.nanoTime()));
   }
@@ -159,7 +159,11 @@ public final class Links {
 
   /** The same for a request, whose size may matter. */
   void send(Address from, Address to, Request<?> request, Runnable arrival) {
-    if (isTooLarge(from, to, () -> sizeOf(request))) {
+    send(from, to, () -> sizeOf(request), arrival);
+  }
+
+  private void send(Address from, Address to, LongSupplier bytes, Runnable arrival) {
+    if (isTooLarge(from, to, bytes)) {
       return;
     }
     Uplink uplink = uplinks.isEmpty() ? null : uplinks.get(from);
@@ -169,16 +173,13 @@ public final class Links {
     }
     uplink.freeAt =
         Math.max(uplink.freeAt, world.taskTime())
-            + sizeOf(request) * 1_000_000_000 / uplink.bytesASecond;
+            + bytes.getAsLong() * 1_000_000_000 / uplink.bytesASecond;
     world.at(uplink.freeAt, () -> transmit(from, to, arrival));
   }
 
   /** The same for a reply. One that is no record, such as a failure, counts as small. */
   void sendReply(Address from, Address to, Object reply, Runnable arrival) {
-    if (!(reply instanceof Record
-        && isTooLarge(from, to, () -> Layout.of(reply.getClass()).encode(reply).totalBytes()))) {
-      send(from, to, arrival);
-    }
+    send(from, to, () -> reply instanceof Record ? Layout.of(reply.getClass()).encode(reply).totalBytes() : 0, arrival);
   }
 
   private boolean isTooLarge(Address from, Address to, LongSupplier bytes) {

@@ -28,7 +28,9 @@ final class ElectionsTest {
 
   @Test
   void invariantsHoldUnderRandomFaults() {
-    assertThat(SimulationTest.failuresOf(SimulationTest.seeds("1-30"), ElectionsTest::runRandomFaults)).isEmpty();
+    assertThat(
+            SimulationTest.failuresOf(SimulationTest.seeds("1-30"), ElectionsTest::runRandomFaults))
+        .isEmpty();
   }
 
   @Test
@@ -68,9 +70,16 @@ final class ElectionsTest {
     long calmFrom = stage.world.nanoTime() + Duration.ofSeconds(20).toNanos();
     while (stage.world.nanoTime() < calmFrom + Duration.ofSeconds(40).toNanos()) {
       if (swamped < voters.leaders().size()) {
-        assertThat(stage.world.nanoTime()).as("the time of election %d", swamped + 1).isLessThan(calmFrom);
+        assertThat(stage.world.nanoTime())
+            .as("the time of election %d", swamped + 1)
+            .isLessThan(calmFrom);
         swamped = voters.leaders().size();
-        var _ = stage.leader().addLoop().network().call(stage.world.machine("nobody").address(), burst, Stage.LIMIT);
+        var _ =
+            stage
+                .leader()
+                .addLoop()
+                .network()
+                .call(stage.world.machine("nobody").address(), burst, Stage.LIMIT);
       }
       stage.world.runFor(Duration.ofMillis(20));
     }
@@ -141,7 +150,8 @@ final class ElectionsTest {
     Machine leader = stage.leader();
     leader.losePower();
 
-    assertThat(stage.world.runUntil(() -> !stage.leader().equals(leader), Duration.ofMillis(600))).isTrue();
+    assertThat(stage.world.runUntil(() -> !stage.leader().equals(leader), Duration.ofMillis(600)))
+        .isTrue();
   }
 
   private static Simulation.Summary runRandomFaults(long seed) {
@@ -165,7 +175,10 @@ final class ElectionsTest {
   }
 
   private void narrowTheCoordinatorsLinks() {
-    stage.cluster.machines(Role.COORDINATOR).forEach(each -> stage.world.links().narrow(each.address(), BYTES_A_SECOND));
+    stage
+        .cluster
+        .machines(Role.COORDINATOR)
+        .forEach(each -> stage.world.links().narrow(each.address(), BYTES_A_SECOND));
   }
 
   private void delay(Machine from, List<Machine> recipients, Duration delay) {

@@ -1,13 +1,12 @@
 package io.tallow.simulation;
 
-import io.tallow.wire.runtime.Environment;
-import io.tallow.wire.runtime.Network;
-import io.tallow.coordinator.raft.RaftConfig.Peer;
-import io.tallow.coordinator.raft.SimulatedVoters;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
+import io.tallow.coordinator.raft.RaftConfig.Peer;
+import io.tallow.coordinator.raft.SimulatedVoters;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
@@ -63,7 +62,9 @@ final class IdealConsensus {
 
   /** Takes the environment of a process that is starting, and returns its node's. */
   Environment share(String name, Environment process) {
-    return voters == null || !voters.isMember(name) ? process : new Environment(process.loop(), voters.share(name, process.network()), process.volume());
+    return voters == null || !voters.isMember(name)
+        ? process
+        : new Environment(process.loop(), voters.share(name, process.network()), process.volume());
   }
 
   Consensus join(String name, Machine machine, Loop loop) {
@@ -137,7 +138,9 @@ final class IdealConsensus {
   }
 
   Optional<String> leaderName() {
-    return voters != null ? voters.leaders().reversed().stream().findFirst() : Optional.ofNullable(leader).map(participant -> participant.name);
+    return voters != null
+        ? voters.leaders().reversed().stream().findFirst()
+        : Optional.ofNullable(leader).map(participant -> participant.name);
   }
 
   private void tick() {

@@ -1,10 +1,10 @@
 package io.tallow.simulation;
 
-import io.tallow.coordinator.raft.RaftConfig;
-import io.tallow.coordinator.raft.SimulatedVoters;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.LogQuorum;
 import io.tallow.coordinator.node.CoordinatorNode;
+import io.tallow.coordinator.raft.RaftConfig;
+import io.tallow.coordinator.raft.SimulatedVoters;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.disk.DiskSettings;

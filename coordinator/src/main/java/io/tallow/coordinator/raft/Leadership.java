@@ -2,7 +2,6 @@ package io.tallow.coordinator.raft;
 
 import io.tallow.coordinator.consensus.Replica;
 import java.util.Objects;
-import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

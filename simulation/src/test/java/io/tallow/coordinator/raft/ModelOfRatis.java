@@ -66,7 +66,12 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
   private boolean waitsLonger;
   private long handedOverAt;
 
-  ModelOfRatis(RaftConfig config, Loop loop, Network network, SimulatedVoters.Disk disk, SimulatedVoters group) {
+  ModelOfRatis(
+      RaftConfig config,
+      Loop loop,
+      Network network,
+      SimulatedVoters.Disk disk,
+      SimulatedVoters group) {
     this.config = config;
     this.loop = loop;
     this.disk = disk;
@@ -105,7 +110,9 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
     role = next;
     if (last instanceof Leading led) {
       leader = null;
-      led.proposals.values().forEach(each -> loop.execute(() -> each.completeExceptionally(notLeader())));
+      led.proposals
+          .values()
+          .forEach(each -> loop.execute(() -> each.completeExceptionally(notLeader())));
     }
     loop.execute(leadership::refresh);
   }
@@ -121,16 +128,18 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
     void sleep() {
       long wait = drawWait();
       long dueAt = loop.nanoTime() + wait;
-      loop.schedule(Duration.ofNanos(wait), () -> {
-        long now = loop.nanoTime();
-        if (equals(role)) {
-          if (now - heardAt >= wait && now >= restUntil && now - dueAt < LEAST_WAIT / 2) {
-            new Round(true, true).begin();
-          } else {
-            sleep();
-          }
-        }
-      });
+      loop.schedule(
+          Duration.ofNanos(wait),
+          () -> {
+            long now = loop.nanoTime();
+            if (equals(role)) {
+              if (now - heardAt >= wait && now >= restUntil && now - dueAt < LEAST_WAIT / 2) {
+                new Round(true, true).begin();
+              } else {
+                sleep();
+              }
+            }
+          });
     }
   }
 
@@ -152,11 +161,13 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
         disk.votedFor = config.name();
       }
       // Ratis may draw its wait before the rules hear of the round. Here it always does.
-      loop.schedule(Duration.ofNanos(drawWait()), () -> {
-        if (equals(role)) {
-          new Round(beginsWithPreVotes, beginsWithPreVotes).begin();
-        }
-      });
+      loop.schedule(
+          Duration.ofNanos(drawWait()),
+          () -> {
+            if (equals(role)) {
+              new Round(beginsWithPreVotes, beginsWithPreVotes).begin();
+            }
+          });
       var request =
           RequestVoteRequestProto.newBuilder()
               .setServerRequest(header())
@@ -166,7 +177,8 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
               .build();
       for (Peer peer : config.others()) {
         link.askForVote(peer.name(), request)
-            .thenApply(answer -> JavaUtils.callAsUnchecked(() -> RequestVoteReplyProto.parseFrom(answer.reply())))
+            .thenApply(answer ->
+                JavaUtils.callAsUnchecked(() -> RequestVoteReplyProto.parseFrom(answer.reply())))
             .exceptionally(_ -> RequestVoteReplyProto.getDefaultInstance())
             .thenAccept(this::count);
       }
@@ -191,7 +203,8 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
   }
 
   private final class Leading {
-    final List<Appender> appenders = config.others().stream().map(peer -> new Appender(this, peer.name())).toList();
+    final List<Appender> appenders =
+        config.others().stream().map(peer -> new Appender(this, peer.name())).toList();
     final Map<Integer, CompletableFuture<Void>> proposals = new HashMap<>();
     final int firstIndex = log.size();
 
@@ -218,11 +231,13 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
     }
 
     void check() {
-      loop.schedule(Duration.ofNanos(LONGEST_WAIT), () -> {
-        if (equals(role) && keepsLeading()) {
-          check();
-        }
-      });
+      loop.schedule(
+          Duration.ofNanos(LONGEST_WAIT),
+          () -> {
+            if (equals(role) && keepsLeading()) {
+              check();
+            }
+          });
     }
 
     boolean keepsLeading() {
@@ -287,7 +302,9 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
             if (failure != null) {
               isWaiting = false;
             } else if (leading.equals(role)) {
-              answered(JavaUtils.callAsUnchecked(() -> AppendEntriesReplyProto.parseFrom(answer.reply())));
+              answered(
+                  JavaUtils.callAsUnchecked(
+                      () -> AppendEntriesReplyProto.parseFrom(answer.reply())));
             }
           });
     }
@@ -314,7 +331,8 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
     while (commitIndex < index) {
       LogEntryProto entry = log.get(++commitIndex);
       group.committed(entry);
-      CompletableFuture<Void> proposal = role instanceof Leading leading ? leading.proposals.remove(commitIndex) : null;
+      CompletableFuture<Void> proposal =
+          role instanceof Leading leading ? leading.proposals.remove(commitIndex) : null;
       loop.execute(() -> {
         apply(entry);
         if (proposal != null) {
@@ -342,7 +360,8 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
     boolean isHeard =
         request.getPreVote()
             ? !hasOtherLeaderThan(candidate)
-            : term > disk.term || (term == disk.term && disk.votedFor == null && !hasOtherLeaderThan(candidate));
+            : term > disk.term
+                || (term == disk.term && disk.votedFor == null && !hasOtherLeaderThan(candidate));
     boolean grants = isHeard && isAsGood(TermIndex.valueOf(request.getCandidateLastEntry()));
     if (isHeard && !request.getPreVote()) {
       follow(term);
@@ -351,7 +370,10 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
     if (grants) {
       heardAt = loop.nanoTime();
     }
-    return RequestVoteReplyProto.newBuilder().setServerReply(outcome(grants)).setTerm(disk.term).build();
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(outcome(grants))
+        .setTerm(disk.term)
+        .build();
   }
 
   private boolean hasOtherLeaderThan(String candidate) {
@@ -390,7 +412,10 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
   @Override
   public StartLeaderElectionReplyProto campaign(StartLeaderElectionRequestProto request) {
     TermIndex leaders = TermIndex.valueOf(request.getLeaderLastEntry());
-    boolean stands = role instanceof Following && leaders.getTerm() >= disk.term && lastEntry().compareTo(leaders) >= 0;
+    boolean stands =
+        role instanceof Following
+            && leaders.getTerm() >= disk.term
+            && lastEntry().compareTo(leaders) >= 0;
     if (stands) {
       new Round(false, false).begin();
     }
@@ -462,9 +487,25 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
   }
 
   @Override
-  public Standing standing(boolean leaderLost, Pact pact, long promise, List<String> reaches, List<Address> reachedAt) {
+  public Standing standing(
+      boolean leaderLost, Pact pact, long promise, List<String> reaches, List<Address> reachedAt) {
     TermIndex last = lastEntry();
-    return new Standing(bootId, disk.term, last.getTerm(), last.getIndex(), commitIndex, admitted, isLeader(), leaderLost, pact, promise, reaches, false, false, reachedAt, false);
+    return new Standing(
+        bootId,
+        disk.term,
+        last.getTerm(),
+        last.getIndex(),
+        commitIndex,
+        admitted,
+        isLeader(),
+        leaderLost,
+        pact,
+        promise,
+        reaches,
+        false,
+        false,
+        reachedAt,
+        false);
   }
 
   @Override
@@ -555,7 +596,9 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
   }
 
   private StartLeaderElectionRequestProto invitation() {
-    return StartLeaderElectionRequestProto.newBuilder().setLeaderLastEntry(lastEntry().toProto()).build();
+    return StartLeaderElectionRequestProto.newBuilder()
+        .setLeaderLastEntry(lastEntry().toProto())
+        .build();
   }
 
   private RaftRpcRequestProto.Builder header() {

@@ -9,6 +9,7 @@ import io.tallow.wire.RaftRequest;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Stamp;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +47,11 @@ public final class SimulatedVoters {
     @Override
     public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
       return real.call(to, request, timeout);
+    }
+
+    @Override
+    public Stamp stamp() {
+      return real.stamp();
     }
 
     @Override

@@ -179,7 +179,11 @@ public final class Links {
 
   /** The same for a reply. One that is no record, such as a failure, counts as small. */
   void sendReply(Address from, Address to, Object reply, Runnable arrival) {
-    send(from, to, () -> reply instanceof Record ? Layout.of(reply.getClass()).encode(reply).totalBytes() : 0, arrival);
+    send(
+        from,
+        to,
+        () -> reply instanceof Record ? Layout.of(reply.getClass()).encode(reply).totalBytes() : 0,
+        arrival);
   }
 
   private boolean isTooLarge(Address from, Address to, LongSupplier bytes) {

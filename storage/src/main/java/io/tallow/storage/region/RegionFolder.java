@@ -58,6 +58,11 @@ public final class RegionFolder implements RegionObjects {
     return writtenBytes;
   }
 
+  /** Whether the latest rewrite was one that full disks take. */
+  public boolean hasFreedRoom() {
+    return rewriteFreesRoom;
+  }
+
   public @Nullable ObjectName manifest() {
     return manifest;
   }

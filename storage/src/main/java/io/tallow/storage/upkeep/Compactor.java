@@ -180,7 +180,9 @@ final class Compactor {
         long bytes = region.folder().writtenBytes() - bytesBefore;
         long computed =
             Math.min(services.loop().nanoTime() - began, NANOS_PER_COMMIT + bytes * NANOS_PER_BYTE);
-        goOnAfter(PAUSE.plus(services.background().restAfter(Background.COMPACTION, computed)));
+        Background kind =
+            committed && region.folder().hasFreedRoom() ? Background.EXPIRY : Background.COMPACTION;
+        goOnAfter(PAUSE.plus(services.background().restAfter(kind, computed)));
       });
     }
   }

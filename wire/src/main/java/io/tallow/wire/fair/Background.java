@@ -16,6 +16,9 @@ public enum Background {
   REPAIR(2, 8, 0.02, Duration.ofSeconds(10)),
   WARMING(1, 8, 0.02, Duration.ofSeconds(5)),
 
+  /** Compactions that give the room of expired rows back, for which an operator may be waiting. */
+  EXPIRY(2, 4, 0.1, Duration.ofSeconds(3)),
+
   /** With the steps of materialized views. */
   COMPACTION(1, 4, 0.01, Duration.ofSeconds(30));
 

@@ -115,7 +115,8 @@ public final class BackgroundBudget {
     }
     // A compaction keeps a core busy, which eighty nodes on one host must not all do. So each gets
     // a part of what it spends on requests, and the sum is the same however many there are.
-    double size = kind == Background.COMPACTION ? Math.clamp(ofLoop.use(), LEAST_USE, 1) : 1;
+    boolean compacts = kind == Background.COMPACTION || kind == Background.EXPIRY;
+    double size = compacts ? Math.clamp(ofLoop.use(), LEAST_USE, 1) : 1;
     return size * kind.priority / priorities;
   }
 }

@@ -33,22 +33,29 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Backups that add to earlier ones, and those of the whole cluster. */
+/**
+ * Backups that add to earlier ones, and those of the whole cluster, by passes and of checkpoints.
+ */
+@ParameterizedClass
+@ValueSource(ints = {5, 6})
 final class BackupsTest {
+  @Parameter int version;
   @TempDir Path folders;
 
   /** The databases east and west, beside the stage's own. */
-  private static final class Scene {
+  private final class Scene {
     final Stage stage;
     final TextClient client;
     final String folder;
 
     Scene(long seed, Path folder) {
-      this(new Stage(seed), folder);
+      this(Stage.heldAtVersion(version, seed), folder);
     }
 
     Scene(Stage stage, Path folder) {
@@ -65,6 +72,11 @@ final class BackupsTest {
               .mapToObj(n -> "%s,farm=f%d n=%di %3$d".formatted(table, n % 8, n))
               .collect(joining("\n"));
       assertThat(client.untilDecided(() -> client.write(database, lines)).error()).isEmpty();
+    }
+
+    /** Only flushed rows keep their objects from one checkpoint to the next. */
+    void awaitFlushes() {
+      stage.world.runFor(Duration.ofMinutes(1));
     }
 
     String ask(String statement) {
@@ -124,6 +136,7 @@ final class BackupsTest {
   void aLaterBackupCopiesOnlyWhatIsNewAndEachCanBeRestored() throws IOException {
     Scene scene = new Scene(1, folders.resolve("new"));
     scene.write("east", "t", 0, 100);
+    scene.awaitFlushes();
     assertThat(scene.run(scene.add("east", 0))).isEmpty();
     Map<Path, Object> first = scene.objects();
     assertThat(scene.run(scene.add("east", 0))).isEmpty();
@@ -413,7 +426,8 @@ final class BackupsTest {
     List<Integer> before = first ? List.of() : List.of(1);
     Path header = folders.resolve(first ? "data/header" : "data/headers/2");
     long id = stage.await(stage.start(scene.add("east", 1))).id();
-    stage.until("the last step", () -> stage.isAt("backup", "write_schemas"));
+    stage.until(
+        "the last step", () -> stage.isAt("backup", version == 5 ? "write_schemas" : "copy"));
     stage.leader().slowDisk(Duration.ofMillis(500));
     stage.until("the header", () -> Files.exists(header));
     byte[] onItsWay = Files.readAllBytes(header);
@@ -459,6 +473,7 @@ final class BackupsTest {
   void aLaterBackupMendsADamagedObjectAndRefusesAnotherUnderItsName() throws IOException {
     Scene scene = new Scene(10, folders);
     scene.write("east", "t", 0, 100);
+    scene.awaitFlushes();
     assertThat(scene.run(scene.add("east", 1))).isEmpty();
     List<Path> objects = scene.objects().keySet().stream().sorted().toList();
     Files.write(objects.getFirst(), new byte[0]);
@@ -478,6 +493,7 @@ final class BackupsTest {
   void everyBackupMendsAnObjectThatHasDecayedInSilence() throws IOException {
     Scene scene = new Scene(10, folders);
     scene.write("east", "t", 0, 100);
+    scene.awaitFlushes();
     assertThat(scene.run(scene.add("east", 1))).isEmpty();
     assertThat(scene.run(scene.add("east", 1))).isEmpty();
     List<Path> objects = scene.objects().keySet().stream().sorted().toList();
@@ -554,7 +570,7 @@ final class BackupsTest {
     stage.await(stage.ask(new AdminRequest.CreateToken("screens", null, Token.Right.READ, "b")));
     stage.await(stage.change(new SchemaChange.DropDatabase(Stage.DATABASE, false)));
     assertThat(scene.run(scene.add(null, 0))).isEmpty();
-    Stage other = new Stage(4);
+    Stage other = Stage.heldAtVersion(version, 4);
     other.await(other.ask(new AdminRequest.CreateToken("own", null, Token.Right.READ, "c")));
     other.await(other.ask(new AdminRequest.HoldStep("await_regions", null, true)));
 

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Tables change their ids, names, regions and columns while a backup copies them. */
+/** Tables change their ids, names, regions and columns while a backup by passes copies them. */
 final class BackupsUnderChangeTest {
   private static final int SEEDS = Integer.getInteger("tallow.backup.seeds", 12);
   private static final int TABLES = 4;
@@ -515,7 +515,7 @@ final class BackupsUnderChangeTest {
     String halfwayAtTheEnd;
 
     Scene(int seed) {
-      this(seed, new Stage(seed));
+      this(seed, Stage.heldAtVersion(5, seed));
     }
 
     Scene(int seed, Stage stage) {

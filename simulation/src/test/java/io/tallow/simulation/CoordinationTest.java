@@ -209,7 +209,8 @@ final class CoordinationTest {
   }
 
   @Test
-  void aBackupHoldsNoPartOfATableThatIsTruncatedHalfway(@TempDir Path folder) {
+  void aBackupByPassesHoldsNoPartOfATableThatIsTruncatedHalfway(@TempDir Path folder) {
+    Stage stage = Stage.heldAtVersion(5);
     stage.await(stage.change(Stage.createTable("wide", 2 * Backup.REGIONS_AT_ONCE)));
     stage.world.runFor(Duration.ofSeconds(1));
     stage.stopLoad();

@@ -29,7 +29,7 @@ final class ExpiryWithoutRoomTest extends SqlStage {
 
   @Test
   void theRowsAreDeleted() {
-    fillDisks();
+    leaveDisksNoRoom();
 
     assertThatAShorterTtlDeletesObjects();
   }
@@ -39,7 +39,7 @@ final class ExpiryWithoutRoomTest extends SqlStage {
     run(viewWithTtl("none"), days(1, 3));
     awaitUpkeep();
     run("UPDATE t SET n = 0 WHERE time > now() - INTERVAL '9 days'");
-    fillDisks();
+    leaveDisksNoRoom();
     run(
         "CREATE MATERIALIZED VIEW w AS SELECT date_trunc('day', time) AS time, count(*) FROM t GROUP BY 1");
 
@@ -51,7 +51,7 @@ final class ExpiryWithoutRoomTest extends SqlStage {
   void aViewKeepsItsBuckets() {
     run(viewWithTtl("none"));
     awaitUpkeep();
-    fillDisks();
+    leaveDisksNoRoom();
 
     assertThatAShorterTtlDeletesObjects();
     assertThat(count("v")).isEqualTo(50);
@@ -59,7 +59,7 @@ final class ExpiryWithoutRoomTest extends SqlStage {
 
   @Test
   void aViewThatHasYetToStoreItsBucketsIsNotInTheWay() {
-    fillDisks();
+    leaveDisksNoRoom();
     run(viewWithTtl("none"));
 
     assertThatAShorterTtlDeletesObjects();
@@ -73,7 +73,7 @@ final class ExpiryWithoutRoomTest extends SqlStage {
     if (hasView) {
       run(viewWithTtl("none"));
     }
-    fillDisks();
+    leaveDisksNoRoom();
 
     run("ALTER TABLE t SET (ttl = '60 days')");
     stage.world.runFor(Duration.ofSeconds(5));
@@ -88,7 +88,7 @@ final class ExpiryWithoutRoomTest extends SqlStage {
     run(viewWithTtl("none"));
     awaitUpkeep();
     run(days(101, 101));
-    fillDisks();
+    leaveDisksNoRoom();
 
     assertThatAShorterTtlDeletesObjects();
     assertThat(count("v")).isEqualTo(51);
@@ -98,7 +98,7 @@ final class ExpiryWithoutRoomTest extends SqlStage {
   void aViewsOwnExpiredBucketsAreDeleted() {
     run(viewWithTtl("none"), "ALTER TABLE t SET (ttl = '30 days')");
     awaitUpkeep();
-    fillDisks();
+    leaveDisksNoRoom();
     assertThat(rows("SELECT count(*) FROM system.rollups WHERE bytes > 0")).hasToString("[[1]]");
 
     run("ALTER MATERIALIZED VIEW v SET (ttl = '40 days')");
@@ -107,7 +107,7 @@ final class ExpiryWithoutRoomTest extends SqlStage {
     assertThat(rows("SELECT bytes FROM system.rollups")).hasToString("[[0]]");
   }
 
-  private void fillDisks() {
+  private void leaveDisksNoRoom() {
     long ample = 1L << 30;
     for (var disk : stage.cluster.machines(Role.DISK)) {
       disk.volume().setCapacity(ample);

@@ -36,6 +36,8 @@ enum Invariant {
    * A log record's stamp is committed, and no lower than any order that its writer obeyed (S25).
    */
   RECORDS_ARE_STAMPED,
+  /** A backup restores what its database held at one moment while it ran (S26). */
+  A_BACKUP_IS_ONE_MOMENT,
   /** A copy of the coordinators probes none of the original's nodes, and routes to none (S17). */
   A_COPY_KEEPS_APART,
 

@@ -66,7 +66,8 @@ final class RebootedCoordinatorsTest {
     stage.stopLoad();
     var backup = new Operation.Backup(Stage.DATABASE, folder.toString(), false, 0);
 
-    assertThat(withABlackoutAt("write_schemas", backup, stage).failure()).isNull();
+    assertThat(withABlackoutAt(version == 5 ? "write_schemas" : "copy", backup, stage).failure())
+        .isNull();
 
     assertThat(stage.state().version()).isEqualTo(version);
     var restore = new Operation.Restore("restored", folder.toString(), null, 0, null);
@@ -76,11 +77,12 @@ final class RebootedCoordinatorsTest {
         .isEqualTo(stage.cells(Stage.DATABASE, "fleet"));
   }
 
-  @Test
-  void aBackupThatBeganAgainSharesNoObjectAndTheNextPrunesIt() throws IOException {
-    var stage = new Stage(1);
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aBackupThatBeganAgainSharesNoObjectAndTheNextPrunesIt(int version) throws IOException {
+    var stage = Stage.heldAtVersion(version);
 
-    Result result = secondBackupWithABlackoutAt("write_schemas", stage);
+    Result result = secondBackupWithABlackoutAt(version == 5 ? "write_schemas" : "copy", stage);
 
     assertThat(result.failure()).isNull();
     assertThat(stage.run(restoreOf(1)).failure()).isNull();

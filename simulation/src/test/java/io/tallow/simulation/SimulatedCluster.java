@@ -125,6 +125,7 @@ final class SimulatedCluster {
   private UnaryOperator<Object> distortion = UnaryOperator.identity();
   private UnaryOperator<byte[]> storedObjects = UnaryOperator.identity();
 
+  private UnaryOperator<Request<?>> rewrite = request -> request;
   private ObjLongConsumer<LogRecord> logWatcher = (_, _) -> {};
 
   SimulatedCluster(World world, IdealConsensus consensus) {
@@ -296,6 +297,10 @@ final class SimulatedCluster {
     return releaseOfRequests;
   }
 
+  void rewriteStorageRequests(UnaryOperator<Request<?>> change) {
+    rewrite = change;
+  }
+
   void watchLogs(ObjLongConsumer<LogRecord> watcher) {
     logWatcher = watcher;
   }
@@ -401,7 +406,7 @@ final class SimulatedCluster {
             ? environment.network()
             : new DistortingNetwork(
                 new HoldingNetwork(
-                    environment.network(),
+                    new RewritingNetwork(environment.network(), request -> rewrite.apply(request)),
                     request -> heldRequests.test(request),
                     () -> loop.adopt(releaseOfRequests)),
                 reply -> distortion.apply(reply),

@@ -41,7 +41,7 @@ final class Simulation {
   final Faults faults;
   private final Links.Observer replyChecks;
   private final LookAlikes lookAlikes;
-  private final List<SqlTenant> tenants = new ArrayList<>();
+  final List<SqlTenant> tenants = new ArrayList<>();
   private final long seed;
   private boolean loaded = true;
   private int acknowledgedWrites;
@@ -186,7 +186,7 @@ final class Simulation {
     checkedAnswers += answered ? 1 : 0;
   }
 
-  private void repeat(int meanMillis, Runnable action) {
+  void repeat(int meanMillis, Runnable action) {
     world.schedule(
         Duration.ofMillis((long) (meanMillis * world.random().nextExponential())),
         () -> {

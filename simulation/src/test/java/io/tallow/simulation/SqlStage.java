@@ -2,12 +2,16 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.List;
 
 /** An idle simulated cluster with one database, for tests that are told in SQL. */
 abstract class SqlStage {
   static final String DATABASE = "south";
+  static final String NO_WINDOW = "ALTER DATABASE south SET (undrop_window = 'none')";
+  static final String SHORTEN = "ALTER TABLE t SET (ttl = '30 days')";
+  static final String RESTORE = "ALTER TABLE t SET (ttl = '1 year')";
 
   final Stage stage;
   final TextClient client;
@@ -62,5 +66,21 @@ abstract class SqlStage {
   static String viewWithTtl(String ttl) {
     return "CREATE MATERIALIZED VIEW v WITH (ttl = '%s') AS SELECT date_trunc('hour', time) AS hour, k, sum(n) AS n FROM t GROUP BY 1, 2"
         .formatted(ttl);
+  }
+
+  final void shortenWithWindow() {
+    run("ALTER DATABASE south SET (undrop_window = '5 seconds')", SHORTEN);
+    awaitUpkeep();
+  }
+
+  final void fillDisks() {
+    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(600 << 10));
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(stage.await(client.write(DATABASE, "other n=1i")).status()).isEqualTo(503);
+  }
+
+  final long storedBytes() {
+    return (Long)
+        rows("SELECT bytes FROM system.tables WHERE table_name = 't'").getFirst().getFirst();
   }
 }

@@ -39,6 +39,9 @@ final class SqlTenant {
   /** Each state that the database has had, or would have had if a statement had succeeded. */
   private final List<SqlModel> states = new ArrayList<>();
 
+  /** The statements that have succeeded, after one that stands for the empty database. */
+  private final List<Statement> history = new ArrayList<>();
+
   private int settled;
   private CompletableFuture<?> work = completedFuture(null);
   private String latest = "";
@@ -51,6 +54,7 @@ final class SqlTenant {
     this.client = client;
     this.database = database;
     states.add(new SqlModel(world.random()));
+    history.add(new Statement("", false, states.getFirst()));
   }
 
   void createTables() {
@@ -62,6 +66,14 @@ final class SqlTenant {
 
   boolean isIdle() {
     return work.isDone();
+  }
+
+  String database() {
+    return database;
+  }
+
+  List<Statement> history() {
+    return history;
   }
 
   int successes() {
@@ -120,6 +132,9 @@ final class SqlTenant {
         () -> "%s: %s got %s".formatted(database, statement.text(), answer));
     states.add(answer.succeeded() ? statement.after() : states.get(settled));
     settled = states.size() - 1;
+    if (answer.succeeded()) {
+      history.add(statement);
+    }
     successes += answer.succeeded() ? 1 : 0;
   }
 

@@ -119,8 +119,12 @@ final class Stage {
 
   /** One coordinator speaks no later version. */
   static Stage heldAtVersion(int version) {
+    return heldAtVersion(version, 1);
+  }
+
+  static Stage heldAtVersion(int version, long seed) {
     return new Stage(
-        1,
+        seed,
         null,
         cluster ->
             cluster.install(

@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.procedures.Backup;
+import io.tallow.model.version.VersionRange;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
@@ -15,13 +16,28 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup that succeeds restores every row and constraint, or its restore is refused at once. */
+@ParameterizedClass
+@ValueSource(ints = {5, 6})
 final class WholeBackupTest {
   private static final String DATABASE = "south";
 
-  private final Stage stage = new Stage(1, Duration.ofMinutes(5));
-  private final TextClient client = new TextClient(stage.world, stage.cluster);
+  private final Stage stage;
+  private final TextClient client;
+
+  WholeBackupTest(int version) {
+    stage =
+        new Stage(
+            1,
+            Duration.ofMinutes(5),
+            cluster ->
+                cluster.install(
+                    cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(5, version)));
+    client = new TextClient(stage.world, stage.cluster);
+  }
 
   @TempDir Path folder;
 
@@ -62,7 +78,8 @@ final class WholeBackupTest {
     stage.atCommit(
         () ->
             stage.isAt("backup", "copy")
-                && !((Backup.Copy) stage.running("backup").step()).parts().isEmpty(),
+                && !(stage.running("backup").step() instanceof Backup.Copy pass
+                    && pass.parts().isEmpty()),
         () -> stage.ask(new AdminRequest.SuspendProcedure(stage.running("backup").id(), true)));
     long backup = startBackup();
     stage.world.runFor(Duration.ofSeconds(5));

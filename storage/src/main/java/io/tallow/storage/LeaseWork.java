@@ -54,7 +54,9 @@ final class LeaseWork {
     ChangeLog changes =
         new ChangeLog(log, services.network().stamp(), regions, housekeeper, briefer);
     writes = new Writes(services, changes, regions, versions, housekeeper);
-    procedureWork = new ProcedureWork(services, regions, housekeeper, briefer, writes::hasRoomFor);
+    procedureWork =
+        new ProcedureWork(
+            services, regions, housekeeper, briefer, writes::hasRoomFor, this::logEnd);
     scans = new Scans(services, log, regions, versions);
     census = new Census(services, regions);
     log.ended()
@@ -128,6 +130,11 @@ final class LeaseWork {
         yield regions.apply(command);
       }
     };
+  }
+
+  private RegionRequest.LogEnd logEnd(long leaseId) {
+    requireLease(leaseId);
+    return new RegionRequest.LogEnd(regions.logEnd().entry(), log.segments());
   }
 
   private void requireLease(long id) {

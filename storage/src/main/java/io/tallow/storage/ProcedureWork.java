@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -36,13 +37,16 @@ final class ProcedureWork {
   private final Corrector corrector;
   private final SnapshotKeeper snapshots;
   private final Predicate<Region> hasRoom;
+  private final LongFunction<RegionRequest.LogEnd> logEnd;
 
   ProcedureWork(
       Services services,
       Regions regions,
       Housekeeper housekeeper,
       Briefer briefer,
-      Predicate<Region> hasRoom) {
+      Predicate<Region> hasRoom,
+      LongFunction<RegionRequest.LogEnd> logEnd) {
+    this.logEnd = logEnd;
     this.hasRoom = hasRoom;
     this.briefer = briefer;
     this.services = services;
@@ -77,6 +81,10 @@ final class ProcedureWork {
           corrector.prepare(require(prepare.region(), RegionState.SERVING), prepare);
       case RegionRequest.SettleCorrection settle ->
           corrector.settle(require(settle.region(), RegionState.SERVING), settle);
+      case RegionRequest.FindLogEnd find ->
+          CompletableFuture.completedFuture(logEnd.apply(find.lease()));
+      case RegionRequest.Rebuild rebuild -> copies.rebuild(rebuild);
+      case RegionRequest.ExportObjects export -> copies.export(export);
       case RegionRequest.FindOldest find -> copies.findOldest(find);
       case RegionRequest.SearchBackup search -> copies.search(search);
       case RegionRequest.Import copy -> copies.importObject(copy);

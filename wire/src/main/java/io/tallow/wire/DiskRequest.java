@@ -2,6 +2,7 @@ package io.tallow.wire;
 
 import io.tallow.model.ObjectName;
 import io.tallow.model.version.Since;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ public sealed interface DiskRequest<R> extends Request<R> {
         || this instanceof ConfirmLogs
         || this instanceof MeasurePressure
         || this instanceof FenceLog
+        || this instanceof Pin
         || this instanceof WitnessPact);
   }
 
@@ -262,4 +264,17 @@ public sealed interface DiskRequest<R> extends Request<R> {
       implements DiskRequest<PactRecord>, Addressed {}
 
   record PactRecord(boolean isVoid) {}
+
+  /**
+   * Asks the node to put off deleting objects for a while, since a checkpoint is being copied. It
+   * replaces any earlier pin.
+   *
+   * @param latest changes with each checkpoint, or is 0 if there is none
+   * @param withLogs whether to put off trimming logs too
+   */
+  @Since(6)
+  record Pin(long latest, boolean withLogs) implements DiskRequest<Done> {
+    public static final Pin NONE = new Pin(0, false);
+    public static final Duration LASTS = Duration.ofSeconds(30);
+  }
 }

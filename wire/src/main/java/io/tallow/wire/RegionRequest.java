@@ -102,6 +102,37 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
 
   record Exported(@Nullable ObjectName manifest, List<ObjectName> objects) {}
 
+  /** Asks a lease how far it has acknowledged its log. */
+  @Since(6)
+  record FindLogEnd(long lease) implements RegionRequest<LogEnd> {}
+
+  /** {@code entry} is one past the last. */
+  @Since(6)
+  record LogEnd(long entry, List<Segment> segments) {}
+
+  /**
+   * Has any storage node rebuild a region, and store the objects that result in a backup's folder.
+   * It fails with {@code SERIALIZATION_FAILURE} if the disk nodes do not give what it needs.
+   */
+  @Since(6)
+  record Rebuild(String folder, String backupId, long filedUnder, RegionCheckpoint region)
+      implements RegionRequest<Rebuilt> {}
+
+  /** {@code toCopy} are those of its objects that lie on the disk nodes. */
+  @Since(6)
+  record Rebuilt(Exported contents, List<ObjectName> toCopy) {}
+
+  /** Copies those objects that a backup's folder lacks. It fails as {@link Rebuild} does. */
+  @Since(6)
+  record ExportObjects(
+      String folder,
+      String backupId,
+      long filedUnder,
+      long regionId,
+      Placement placement,
+      List<ObjectName> objects)
+      implements RegionRequest<Done> {}
+
   /**
    * Has a correction of the region's present rows staged. A repeat joins the work of the first
    * request to this epoch, and the reply comes within a few seconds, complete or not.

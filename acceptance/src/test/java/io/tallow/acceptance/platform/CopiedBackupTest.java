@@ -19,11 +19,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A cluster is copied in the middle of a backup. The two take turns, with one backup folder. */
+/**
+ * A cluster is copied in the middle of a backup by passes. The two take turns, with one backup
+ * folder. The scenario {@code copied-backups} does so with a checkpoint.
+ */
 @Timeout(600)
 class CopiedBackupTest {
   private static final Duration LIMIT = Duration.ofMinutes(2);
-  private static final Path THIS_BUILD = Path.of(System.getProperty("tallow.launcher"));
 
   @TempDir Path top;
   private LocalCluster cluster;
@@ -31,11 +33,9 @@ class CopiedBackupTest {
   private long backup;
 
   @BeforeEach
-  void attach() {
+  void foundAtVersion5() throws Exception {
     cluster = LocalCluster.attach(top.resolve("cluster"));
-  }
-
-  private void found(Path launcher) throws IOException {
+    Path launcher = new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow");
     Programs.run(
         List.of(
             launcher.toString(),
@@ -47,6 +47,8 @@ class CopiedBackupTest {
             "--coordinators=1",
             "--disk=1",
             "--storage=1"));
+    cluster.down();
+    cluster.run("up");
   }
 
   private void copyInTheMiddleOfABackup() throws IOException {
@@ -78,7 +80,6 @@ class CopiedBackupTest {
 
   @Test
   void theCopyLeavesABackupThatTheOriginalHasFinished() throws IOException {
-    found(THIS_BUILD);
     copyInTheMiddleOfABackup();
     resume();
     assertThat(outcome()).isEqualTo("succeeded");
@@ -92,19 +93,6 @@ class CopiedBackupTest {
 
   @Test
   void theOriginalsBackupGetsNoRowsOfTheCopy() throws IOException {
-    found(THIS_BUILD);
-    assertThatTheOriginalsBackupHasOnlyItsRows();
-  }
-
-  @Test
-  void norDoesItBeforeTheNewestVersionIsOn() throws Exception {
-    found(new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow"));
-    cluster.down();
-    cluster.run("up");
-    assertThatTheOriginalsBackupHasOnlyItsRows();
-  }
-
-  private void assertThatTheOriginalsBackupHasOnlyItsRows() throws IOException {
     copyInTheMiddleOfABackup();
     Path stall = stallAt("second");
     resume();
@@ -121,7 +109,6 @@ class CopiedBackupTest {
   /** Both have restarted once, so their flushes give one name to different rows. */
   @Test
   void theCopysObjectsFailNoBackupOfTheOriginal() throws IOException {
-    found(THIS_BUILD);
     copyInTheMiddleOfABackup();
     client.store("north", "first,k=a v=2 1");
     order("flush?db=north&table=first");
@@ -152,7 +139,6 @@ class CopiedBackupTest {
   /** The original will give the same names to other objects. */
   @Test
   void theCopyAddsNoObjectsOnceTheOriginalHasFinished() throws IOException {
-    found(THIS_BUILD);
     copyInTheMiddleOfABackup();
     resume();
     assertThat(outcome()).isEqualTo("succeeded");

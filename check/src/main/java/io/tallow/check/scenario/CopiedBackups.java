@@ -25,7 +25,6 @@ import picocli.CommandLine.Command;
     description = "Copies a cluster with one backup running and one queued. Both clusters go on.")
 final class CopiedBackups extends Scenario {
   private static final String DATABASE = "copied";
-  private static final String COLUMNS = " (time TIMESTAMP, k TEXT, PRIMARY KEY (k, time))";
 
   @Override
   List<Trial> trials() {
@@ -40,7 +39,6 @@ final class CopiedBackups extends Scenario {
     var original = new Side(run.gateways(), run.admin(), folder);
     original.gateways().execute(null, "CREATE DATABASE " + DATABASE + " WITH (regions = 1)");
     original.store("shared");
-    original.execute("CREATE TABLE later" + COLUMNS);
     original.admin().order(original.backup());
 
     // Paused owners keep the first backup from ending, and so the second from beginning.
@@ -66,14 +64,14 @@ final class CopiedBackups extends Scenario {
     original.store("original");
     original.admin().order(Admin.flush(DATABASE, "early"));
     copy.store("copy");
-    copy.backUpOnlyTheEarlyTable(running);
-    run.say("the copy has backed up a table");
-    for (String backup : List.of(running, queued)) {
-      String error = original.finish(backup);
-      run.expect(error.isEmpty(), "the original's backup " + backup + " failed: " + error);
-    }
-    copy.send(Admin.release("commit"));
-    run.expect(!copy.finish(running).isEmpty(), "the running backup succeeded in both clusters");
+    // The two clusters now have different objects under the same names.
+    copy.admin().order(Admin.flush(DATABASE, "early"));
+    String error = copy.finish(running);
+    run.expect(error.isEmpty(), "the copy's backup failed: " + error);
+    run.expect(
+        !original.finish(running).isEmpty(), "the running backup succeeded in both clusters");
+    error = original.finish(queued);
+    run.expect(error.isEmpty(), "the original's next backup failed: " + error);
     String refusal = copy.finish(queued);
     run.expect(refusal.contains("before this backup began"), "the copy ran the queued backup");
     for (Node node : copies) {
@@ -81,7 +79,9 @@ final class CopiedBackups extends Scenario {
     }
     for (int number : List.of(2, 3)) {
       List<String> rows = original.restore(number);
-      run.expect(rows.equals(List.of("original", "shared")), "backup " + number + " has " + rows);
+      run.expect(
+          rows.equals(List.of(number == 2 ? "copy" : "original", "shared")),
+          "backup " + number + " has " + rows);
     }
     return Assessment.NONE;
   }
@@ -95,16 +95,6 @@ final class CopiedBackups extends Scenario {
     String startBackup() throws IOException {
       send(backup() + "&wait=0");
       return admin.procedures("type = 'backup'").getLast();
-    }
-
-    /** The backup then waits for a table that is being made again. */
-    void backUpOnlyTheEarlyTable(String backup) throws IOException {
-      execute("DROP TABLE later");
-      send(Admin.hold("commit"));
-      gateways.once(0, client -> client.sql(DATABASE, "CREATE TABLE later" + COLUMNS));
-      Pause.until("the hold", Run.RECOVERY_LIMIT, () -> !admin.heldAt("commit").isEmpty());
-      send(Admin.resume(backup));
-      await(backup, "waiting_for LIKE '%creation of table later%'");
     }
 
     /** Gives the error, or nothing. */
@@ -134,10 +124,6 @@ final class CopiedBackups extends Scenario {
       gateways
           .untilDecided(client -> client.write(DATABASE, "early,k=" + key + " v=1 1"))
           .orThrow();
-    }
-
-    void execute(String statement) throws IOException {
-      gateways.execute(DATABASE, statement);
     }
 
     void send(String order) throws IOException {

@@ -93,6 +93,9 @@ final class RowsForBackups {
   }
 
   private Probe.@Nullable Hold holdOf(Procedure<Task> procedure) {
+    if (!Backup.makesPasses(procedure.step(), workspace.state().version())) {
+      return null;
+    }
     if (procedure.step() instanceof Backup.Writing writing) {
       return new Probe.Hold(writing.job().databaseId(), writing.job().expiryTime());
     }

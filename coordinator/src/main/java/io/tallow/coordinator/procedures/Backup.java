@@ -12,6 +12,7 @@ import io.tallow.model.OwedRows;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.draft.StagedName;
+import io.tallow.model.version.Feature;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Outcome;
@@ -44,9 +45,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies a database, or all, to a folder, with every write acknowledged before it began. It locks
- * no table, so that schemas can go on changing. It copies all tables, and then catches up with what
- * has become of them ({@link BackupContents}). Stored data is keyed by column id, and the schemas
- * are read last, so they describe everything that was copied.
+ * no table. A backup is one checkpoint ({@link CheckpointCopy}).
+ *
+ * <p>A cluster at version 5 has no checkpoints, and makes <em>passes</em>. It copies all tables,
+ * and then catches up with what has become of them ({@link BackupContents}). Stored data is keyed
+ * by column id, and the schemas are read last, so they describe everything that was copied.
  *
  * <p>Rows can move from a table that it has yet to copy into one that it has copied. They are
  * missed only if their first table then loses them. If any has lost something, or the catalog never
@@ -82,6 +85,16 @@ public sealed interface Backup extends Task {
     return step instanceof Writing writing
         ? new Claim(writing.job().anewAs(Long.toHexString(context.random().nextLong())))
         : step;
+  }
+
+  /**
+   * Whether a backup at this step makes passes, or will, and so needs rows that expire meanwhile.
+   */
+  static boolean makesPasses(Task step, int clusterVersion) {
+    return step instanceof Copy
+        || step instanceof WriteSchemas
+        || ((step instanceof Plan || step instanceof Claim)
+            && !Feature.CHECKPOINTS.isOn(clusterVersion));
   }
 
   static CompletableFuture<Reports.Backups> list(Context context, String folder) {
@@ -220,6 +233,11 @@ public sealed interface Backup extends Task {
           RegionSteps.target(context, region), folder, id, cut, alias(context, region));
     }
 
+    long filedUnder(Context context, Region region) {
+      long alias = alias(context, region);
+      return alias != 0 ? alias : region.id();
+    }
+
     /**
      * A region that UNDROP may have brought back is filed under a new id, since a request to delete
      * its earlier files may still be on its way. Its table is then younger than it, or has had its
@@ -253,13 +271,17 @@ public sealed interface Backup extends Task {
           .withOwed(List.of());
     }
 
-    /** These tables as the backup holds them, and those of the views that read no others. */
+    /** These tables as a backup by passes holds them. */
     SequencedMap<Database, List<TableSchema>> schemas(
         List<Database> databases, Stream<TableSchema> tables) {
+      return byDatabase(databases, tables.map(this::withRowsOfItsStart));
+    }
+
+    /** Leaves out the views that read anything else. */
+    static SequencedMap<Database, List<TableSchema>> byDatabase(
+        List<Database> databases, Stream<TableSchema> tables) {
       Map<Long, List<TableSchema>> held =
-          tables
-              .map(this::withRowsOfItsStart)
-              .collect(Collectors.groupingBy(TableSchema::databaseId));
+          tables.collect(Collectors.groupingBy(TableSchema::databaseId));
       SequencedMap<Database, List<TableSchema>> schemas = new LinkedHashMap<>();
       for (Database database : databases) {
         schemas.put(
@@ -270,7 +292,8 @@ public sealed interface Backup extends Task {
   }
 
   /** A step that may have written to the folder. */
-  sealed interface Writing extends Backup, Reversible {
+  sealed interface Writing extends Backup, Reversible
+      permits CheckpointCopy.Copy, Claim, Copy, WriteSchemas {
     Job job();
 
     @Override
@@ -360,7 +383,10 @@ public sealed interface Backup extends Task {
           .call(
               job.folder(),
               index -> index.begin(job, clusterId, names),
-              _ -> tableAfter(context, job, 0));
+              _ ->
+                  Feature.CHECKPOINTS.isOn(context.state().version())
+                      ? context.next(new CheckpointCopy.Copy(job))
+                      : tableAfter(context, job, 0));
     }
   }
 
@@ -519,7 +545,14 @@ public sealed interface Backup extends Task {
       FolderCalls calls = context.folders();
       return calls.call(
           job.folder(),
-          index -> index.writeTables(job, clusterId, schemas, id -> parts.apply(index, id), tokens),
+          index ->
+              index.writeTables(
+                  job,
+                  clusterId,
+                  job.startedAtMillis(),
+                  schemas,
+                  id -> parts.apply(index, id),
+                  tokens),
           // That can take minutes, in which a table that was dropped by mistake is brought back.
           header ->
               isOvertaken.getAsBoolean()

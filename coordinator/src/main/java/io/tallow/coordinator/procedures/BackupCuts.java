@@ -62,7 +62,9 @@ final class BackupCuts {
             case Backup.Plan plan -> planned.get(plan);
             default -> null;
           };
-      if (job != null && (job.isWholeCluster() || job.databaseId() == databaseId)) {
+      if (job != null
+          && Backup.makesPasses(procedure.step(), context.state().version())
+          && (job.isWholeCluster() || job.databaseId() == databaseId)) {
         starts.put(procedure.id(), job.start());
       }
     }

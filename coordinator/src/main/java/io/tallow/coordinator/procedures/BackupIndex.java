@@ -29,6 +29,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -57,6 +58,7 @@ record BackupIndex(BackupFolder folder) {
    * @param edition names the table files of one attempt, so that a deposed leader that goes on
    *     writing its own cannot mix them with its successor's. From 0.4.0 on it begins with the
    *     backup's id.
+   * @param startedAtMillis the moment of its checkpoint, or else the start of its passes
    * @param members the databases of a whole cluster, in the order of their tables
    */
   record Header(
@@ -219,42 +221,40 @@ record BackupIndex(BackupFolder folder) {
   CompletableFuture<Header> writeTables(
       Backup.Job job,
       String clusterId,
+      long momentMillis,
       SequencedMap<Database, List<TableSchema>> databases,
       LongFunction<CompletableFuture<List<Part>>> parts,
       List<Token> tokens) {
     String edition = job.id() + "-" + Long.toHexString(folder.loop().random().nextLong());
     List<Member> members = new ArrayList<>();
-    CompletableFuture<Done> written = DONE;
-    int tables = 0;
+    List<Supplier<CompletableFuture<?>>> writes = new ArrayList<>();
     for (var database : databases.entrySet()) {
       int member = members.size();
       members.add(new Member(database.getKey(), database.getValue().size()));
       for (TableSchema schema : database.getValue()) {
-        String file = tableFile(edition, tables++);
-        written =
-            written
-                .thenCompose(_ ->
-                    schema.isView()
-                        ? CompletableFuture.completedFuture(List.<Part>of())
-                        : parts.apply(schema.id()))
+        String file = tableFile(edition, writes.size());
+        writes.add(() ->
+            (schema.isView()
+                    ? CompletableFuture.completedFuture(List.<Part>of())
+                    : parts.apply(schema.id()))
                 .thenCompose(copied ->
-                    folder.write(file, Codec.encode(new TableCopy(schema, copied, member))));
+                    folder.write(file, Codec.encode(new TableCopy(schema, copied, member)))));
       }
     }
+    int tables = writes.size();
     Header header =
         job.isWholeCluster()
-            ? new Header(
-                FORMAT, null, edition, tables, clusterId, job.startedAtMillis(), members, tokens)
+            ? new Header(FORMAT, null, edition, tables, clusterId, momentMillis, members, tokens)
             : new Header(
                 FORMAT,
                 members.getFirst().database(),
                 edition,
                 tables,
                 clusterId,
-                job.startedAtMillis(),
+                momentMillis,
                 null,
                 null);
-    return written.thenApply(_ -> header);
+    return Parallel.each(folder.loop(), writes.iterator(), Supplier::get).thenApply(_ -> header);
   }
 
   /**

@@ -78,8 +78,9 @@ record BackupPruning(BackupIndex index, Backup.Job job, List<String> found) {
     }
     Header header = sound.get();
     Set<Integer> damaged = new HashSet<>();
-    return BackupIndex.inTurn(
-            IntStream.range(0, header.tables()).boxed().toList(),
+    return Parallel.each(
+            index.folder().loop(),
+            IntStream.range(0, header.tables()).iterator(),
             number ->
                 index
                     .readTableIfSound(header.edition(), number)

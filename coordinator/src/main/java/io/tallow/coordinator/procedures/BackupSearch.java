@@ -15,12 +15,6 @@ import java.util.function.Function;
 
 /** Has a storage node look at one table's rows where they lie in a backup. */
 record BackupSearch(Context context, String folder, BackupIndex.TableCopy copy, String progress) {
-  /** Goes on with the earliest time that its objects hold, which may be of an expired row. */
-  Outcome<Task, Change> oldestTime(Function<Long, Outcome<Task, Change>> then) {
-    return ask(
-        new RegionRequest.FindOldest(folder, copy.sources()), oldest -> then.apply(oldest.time()));
-  }
-
   /** Goes on with whether the table, or one of its materialized views, has a row in those times. */
   Outcome<Task, Change> anyRow(
       TableSchema table, long from, long before, Function<Boolean, Outcome<Task, Change>> then) {
@@ -29,18 +23,16 @@ record BackupSearch(Context context, String folder, BackupIndex.TableCopy copy, 
         new ScanPlan.RawRows(
             List.of(new Expression.Column(time.id(), ValueType.of(time))), List.of(), 1, 1);
     ScanPlan plan = ScanPlan.of(table, from, before - 1, List.of(), null, null, oneTime);
-    return ask(
-        new RegionRequest.SearchBackup(folder, copy.sources(), plan),
-        search -> then.apply(search.found()));
-  }
-
-  private <R> Outcome<Task, Change> ask(
-      RegionRequest<R> request, Function<R, Outcome<Task, Change>> then) {
     OwnerChooser workers = context.owners(1);
     if (workers == null) {
       return context.waitForNodes("a storage node");
     }
     long worker = workers.choose(new Region.Group(copy.schema().databaseId(), 0));
-    return context.call(progress, context.folders().copy(worker, request), then);
+    return context.call(
+        progress,
+        context
+            .folders()
+            .copy(worker, new RegionRequest.SearchBackup(folder, copy.sources(), plan)),
+        search -> then.apply(search.found()));
   }
 }

@@ -47,6 +47,8 @@ public final class Context {
   private final Heirs heirs;
   private final FolderCalls folders = new FolderCalls(this);
   private final BackupCuts cuts;
+  private final CheckpointCopies checkpoints;
+  private final RestoreReads restores = new RestoreReads(this);
   private final RecentDrafts drafts = new RecentDrafts();
   private final FailureDomains domains;
   private final Strays strays;
@@ -64,6 +66,7 @@ public final class Context {
       CoordinatorConfig config,
       Environment environment) {
     this.cuts = new BackupCuts(this, ledger);
+    this.checkpoints = new CheckpointCopies(this, ledger);
     this.state = state;
     this.liveness = liveness;
     this.fitness = fitness;
@@ -206,6 +209,14 @@ public final class Context {
 
   RecentDrafts drafts() {
     return drafts;
+  }
+
+  CheckpointCopies checkpoints() {
+    return checkpoints;
+  }
+
+  RestoreReads restores() {
+    return restores;
   }
 
   BackupCuts cuts() {

@@ -3,20 +3,17 @@ package io.tallow.coordinator.procedures;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.Region;
-import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
-import io.tallow.model.ObjectName;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.draft.SchemaEditor;
 import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ViewExpiry;
+import io.tallow.model.version.Feature;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Ledger;
@@ -25,22 +22,16 @@ import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.CatalogBytes;
-import io.tallow.wire.Done;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;
-import io.tallow.wire.Placement;
 import io.tallow.wire.Probe;
-import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Token;
-import io.tallow.wire.runtime.Environment;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * are filled while hidden, and one entry shows them all.
  */
 public sealed interface Restore extends Task {
-  int REGIONS_AT_ONCE = 16;
-
   static Submission<Task> of(Operation.Restore request) {
     String database = request.database();
     Task first =
@@ -279,13 +268,17 @@ public sealed interface Restore extends Task {
       if (number == job.tables()) {
         return context.next(new PrepareTable(job, job.firstTable()));
       }
-      return context.call(
-          job.progress(number),
-          io -> new BackupIndex(io, job.folder()).readTable(job.edition(), number),
-          copy ->
-              copy.schema().ttlNanos() == 0
-                  ? checkViews(context, copy, 0)
-                  : search(context, copy).oldestTime(oldest -> judge(context, copy, oldest)));
+      return context
+          .restores()
+          .withTable(
+              job,
+              number,
+              copy ->
+                  copy.schema().ttlNanos() == 0
+                      ? checkViews(context, copy, 0)
+                      : context
+                          .restores()
+                          .withOldestTime(job, number, oldest -> judge(context, copy, oldest)));
     }
 
     private BackupSearch search(Context context, BackupIndex.TableCopy copy) {
@@ -367,18 +360,17 @@ public sealed interface Restore extends Task {
       if (number == job.tables()) {
         return context.next(new AwaitRegions(job));
       }
-      int version = context.state().version();
+      if (number > job.firstTable()) {
+        return context.restores().withTable(job, number, copy -> prepare(context, copy));
+      }
       // Nothing is copied before all tables have passed.
-      int end = number == job.firstTable() ? job.tables() : number;
-      return context.call(
-          job.progress(number),
-          io -> {
-            var index = new BackupIndex(io, job.folder());
-            return new BackupFormats(index, version)
-                .check(job.edition(), number, end)
-                .thenCompose(_ -> index.readTable(job.edition(), number));
-          },
-          copy -> prepare(context, copy));
+      int version = context.state().version();
+      return context
+          .folders()
+          .call(
+              job.folder(),
+              index -> new BackupFormats(index, version).check(job.edition(), number, job.tables()),
+              _ -> context.restores().withTable(job, number, copy -> prepare(context, copy)));
     }
 
     private Outcome<Task, Change> prepare(Context context, BackupIndex.TableCopy copy) {
@@ -405,82 +397,39 @@ public sealed interface Restore extends Task {
           regions -> {
             List<Change> changes = new ArrayList<>(List.of(new Change.TablePrepared(schema)));
             changes.addAll(regions);
-            return context.next(new Copy(job, number, tableId), changes);
+            boolean preparesMore =
+                Feature.CHECKPOINTS.isOn(context.state().version())
+                    && number + 1 < RestoreReads.endOfWindow(job, number);
+            return context.next(
+                preparesMore ? new PrepareTable(job, number + 1) : new Copy(job, number, tableId),
+                changes);
           });
     }
   }
 
-  /** Fills a few more regions. A region gets an owner once all its objects are in place. */
+  /**
+   * Fills the regions of this table, and of those before it in its window.
+   *
+   * @param tableId for a leader of 0.5.1, which fills only this table
+   */
   record Copy(Job job, int number, long tableId) implements Filling {
-    private record Filled(Region region, @Nullable ObjectName manifest) {}
-
     @Override
     public Outcome<Task, Change> run(Context context) {
-      List<Region> empty =
-          context.regions().ofTable(tableId).stream()
-              .filter(region -> region.lease() == Tenure.NO_OWNER)
-              .limit(REGIONS_AT_ONCE)
-              .toList();
-      if (empty.isEmpty()) {
-        return context.next(new PrepareTable(job, number + 1));
-      }
-      return context.call(
-          job.progress(number),
-          io -> new BackupIndex(io, job.folder()).readTable(job.edition(), number),
-          copy -> fill(context, empty, copy.parts()));
-    }
-
-    private Outcome<Task, Change> fill(
-        Context context, List<Region> regions, List<BackupIndex.Part> parts) {
-      OwnerChooser workers = context.owners(regions.size());
-      if (workers == null) {
-        return context.waitForNodes("a storage node");
-      }
-      List<Function<Environment, CompletableFuture<Filled>>> imports = new ArrayList<>();
-      for (Region stale : regions) {
-        Region region = context.regions().get(stale.id());
-        BackupIndex.Part part = parts.get(Math.toIntExact(region.id() - tableId - 1));
-        long worker = workers.choose(region);
-        Placement placement = context.state().placement(region);
-        imports.add(io -> {
-          CompletableFuture<Done> copied = CompletableFuture.completedFuture(Done.DONE);
-          for (ObjectName object : part.contents().objects()) {
-            var request =
-                new RegionRequest.Import(
-                    job.folder(), part.regionId(), object, region.id(), placement);
-            var call = context.folders().copy(worker, request);
-            copied = copied.thenCompose(_ -> call.apply(io));
-          }
-          return copied.thenApply(_ -> new Filled(region, part.contents().manifest()));
-        });
-      }
-      return context.callAll(job.progress(number), imports, filled -> assign(context, filled));
-    }
-
-    private Outcome<Task, Change> assign(Context context, List<Filled> filled) {
-      OwnerChooser owners = context.owners(filled.size());
-      if (owners == null) {
-        return context.waitForNodes("a storage node");
-      }
-
-      List<Change> changes = new ArrayList<>();
-      for (Filled one : filled) {
-        Region region = context.regions().get(one.region().id());
-        // One whose placement has changed meanwhile is copied again (S14).
-        if (region.contents().equals(one.region().contents())) {
-          // The objects keep their names, and new ones must sort after them.
-          long epoch = one.manifest() == null ? 1 : one.manifest().epoch() + 1;
-          long owner = owners.choose(region);
-          changes.add(new Change.RegionFilled(region.id(), one.manifest(), owner, epoch));
-        }
-      }
-      return context.next(this, changes);
+      return context
+          .restores()
+          .withWindow(
+              job,
+              number,
+              tables ->
+                  new RestoredRegions(context, this)
+                      .fill(tables, new PrepareTable(job, number + 1)));
     }
   }
 
   record AwaitRegions(Job job) implements Filling {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      context.restores().forget(job.databaseId());
       return context.whenConfirmed(
           job.databaseIds().stream().flatMap(id -> context.state().regionsOf(id).stream()).toList(),
           () -> context.next(new Commit(job)));
@@ -521,6 +470,7 @@ public sealed interface Restore extends Task {
       implements Restore, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      context.restores().forget(databaseId);
       long last = databaseId + more;
       List<Change> changes = new ArrayList<>();
       LongStream.rangeClosed(last + 1, last + tokens)

@@ -141,6 +141,10 @@ public sealed interface Change {
   record CorrectionCounted(long tableId, @Since(value = 6, hint = true) long passedOverAt)
       implements Change {}
 
+  /** Changes only the index, which becomes the stamp of a checkpoint (S26). */
+  @Since(6)
+  record CheckpointTaken() implements Change {}
+
   /** Adds or updates a table that keeps regions for UNDROP. */
   record TableKept(TableSchema schema, Dropped dropped) implements Change {}
 

@@ -16,6 +16,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.Route;
 import io.tallow.wire.Segment;
 import io.tallow.wire.Token;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -439,6 +440,26 @@ public final class ClusterState {
         region.tenure().successor(),
         new Route(region.id(), region.tableId(), region.range(), epoch, owner),
         placement(region));
+  }
+
+  /**
+   * Where the logs may hold a region's rows, oldest first. A span is open while its lease may still
+   * add to it. That includes those of successors, which may be serving already (S8).
+   */
+  public List<Span> unflushedSpans(Region region) {
+    List<Span> spans =
+        new ArrayList<>(region.contentsLeftBy(leases.get(region.lease()), Segment.OPEN).replay());
+    for (Region next : region.tenure().children() == null ? List.of(region) : childrenOf(region)) {
+      long successor = next.tenure().successor();
+      if (successor != 0) {
+        long first = leases.get(successor).flushedBefore();
+        long filedUnder = next.id() == region.id() ? 0 : next.id();
+        spans.add(
+            new Span(
+                successor, region.tenure().nextEpoch(), first, Segment.OPEN, filedUnder, false));
+      }
+    }
+    return spans;
   }
 
   /** Those that it has been ordered to split into. */

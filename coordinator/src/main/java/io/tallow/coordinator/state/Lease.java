@@ -32,7 +32,7 @@ public record Lease(
   }
 
   /** One past the last entry of a sealed log. */
-  long endEntry() {
+  public long endEntry() {
     return segments.isEmpty() ? 0 : segments.getLast().endEntry();
   }
 

@@ -100,6 +100,7 @@ final class Transition {
         catalog.put(new Table(table.schema(), table.mark(), true, table.truncations() + 1, null));
         passOnUnclaimed(c.id());
       }
+      case Change.CheckpointTaken _ -> {}
       case Change.CorrectionBegun c -> state.useId(c.id());
       case Change.CorrectionCounted c ->
           catalog.put(catalog.table(c.tableId()).countingCorrection(c.passedOverAt()));

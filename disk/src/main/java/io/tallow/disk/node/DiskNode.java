@@ -177,6 +177,7 @@ public final class DiskNode {
     void tick() {
       condition.measureFreeSpace();
       logs.tick();
+      upkeep.reviewPins();
       gate.pressWriters();
       objects.checkSomeFolders();
       environment.loop().scheduleOnTick(TICK, this::tick);
@@ -260,6 +261,7 @@ public final class DiskNode {
         case DiskRequest.ReadRecordsTogether(var reads) ->
             logs.read(reads).thenApply(DiskRequest.Pages::new);
         case ReadEntries read -> logs.read(read);
+        case DiskRequest.Pin pin -> CompletableFuture.completedFuture(upkeep.pin(pin));
         case CopyLog copy -> upkeep.logRepair().copy(copy);
         case PutObject put ->
             put.freesRoom()

@@ -54,6 +54,9 @@ public final class ObjectFolders {
   private int damagedObjects;
   private long lastChecked = -1;
   private long lastSampled = -1;
+  private final Set<Long> unswept = new TreeSet<>();
+  private boolean putsOffDeleting;
+  private boolean hasKeptFolders;
   private boolean checking;
   private boolean listingAll;
 
@@ -283,6 +286,32 @@ public final class ObjectFolders {
       return CompletableFuture.completedFuture(Done.DONE);
     }
     folder.learn(retention);
+    if (putsOffDeleting) {
+      unswept.add(regionId);
+      return CompletableFuture.completedFuture(Done.DONE);
+    }
+    return sweep(regionId, folder);
+  }
+
+  /** Gives true if that ends a time in which folders were to be deleted. */
+  public boolean putOffDeleting(boolean putsOff) {
+    putsOffDeleting = putsOff;
+    if (putsOff) {
+      return false;
+    }
+    for (long regionId : unswept) {
+      Folder folder = folders.get(regionId);
+      if (folder != null) {
+        var _ = sweep(regionId, folder);
+      }
+    }
+    unswept.clear();
+    boolean keptFolders = hasKeptFolders;
+    hasKeptFolders = false;
+    return keptFolders;
+  }
+
+  private CompletableFuture<Done> sweep(long regionId, Folder folder) {
     return inTurn(
         folder,
         () -> {
@@ -306,6 +335,10 @@ public final class ObjectFolders {
   public CompletableFuture<Done> deleteIfUnusedSince(long regionId, long moment) {
     Folder folder = folders.get(regionId);
     if (folder == null || folder.lastUse > moment) {
+      return CompletableFuture.completedFuture(Done.DONE);
+    }
+    if (putsOffDeleting) {
+      hasKeptFolders = true;
       return CompletableFuture.completedFuture(Done.DONE);
     }
     long lastUse = folder.lastUse;

@@ -13,6 +13,7 @@ import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.DiskDuties.LogDuty;
 import io.tallow.wire.DiskDuties.RegionDuty;
+import io.tallow.wire.DiskRequest;
 import io.tallow.wire.DiskRequest.CompareFolders;
 import io.tallow.wire.DiskRequest.Listings;
 import io.tallow.wire.Done;
@@ -53,11 +54,13 @@ public final class Upkeep {
   private final ObjectFolders folders;
   private final StampFile stamp;
   private final BackgroundBudget budget;
+  private final Pins pins;
   private final Scrubber scrubber;
   private final LogRepair logRepair;
   private final ObjectRepair objectRepair;
 
   private RegionDuties regionDuties = RegionDuties.NONE;
+  private boolean isDraining;
   private boolean logsChecked;
   private boolean restoringLogs;
   private int missingSegments;
@@ -94,6 +97,7 @@ public final class Upkeep {
     this.gate = gate;
     this.folders = folders;
     this.stamp = stamp;
+    this.pins = new Pins(loop, condition);
     this.scrubber = new Scrubber(loop, environment.volume(), logs, folders, settings);
     HedgedReads reads = new HedgedReads(loop, environment.network());
     budget = new BackgroundBudget(loop);
@@ -110,6 +114,26 @@ public final class Upkeep {
 
   public Metric shareForRepair() {
     return budget.metric(Background.REPAIR);
+  }
+
+  public Done pin(DiskRequest.Pin pin) {
+    pins.take(pin);
+    reviewPins();
+    return Done.DONE;
+  }
+
+  /** Call it about once a second. A drain ends only when the folders are gone. */
+  public void reviewPins() {
+    if (folders.putOffDeleting(pins.keepObjects() && !isDraining)) {
+      tendObjects();
+    }
+  }
+
+  /** Pins give way long before the journal's budget would hold a writer back. */
+  private boolean keepsLogs() {
+    return pins.keepLogs()
+        && !isDraining
+        && logs.leases().stream().allMatch(lease -> logs.pressureOn(lease).urgentBefore() == 0);
   }
 
   public LogRepair logRepair() {
@@ -177,10 +201,14 @@ public final class Upkeep {
 
   /** Logs are trimmed on committed state only (S14). */
   private void applyLogDuties(List<Long> held, DiskDuties duties) {
-    Set<Long> gone = new TreeSet<>(held);
-    for (LogDuty log : duties.logs()) {
-      gone.remove(log.lease());
-      logs.trim(log.lease(), log.trimmedBefore());
+    isDraining = duties.draining();
+    Set<Long> gone = new TreeSet<>();
+    if (!keepsLogs()) {
+      gone.addAll(held);
+      for (LogDuty log : duties.logs()) {
+        gone.remove(log.lease());
+        logs.trim(log.lease(), log.trimmedBefore());
+      }
     }
     gone.forEach(gate::forget);
     gate.setDraining(duties.draining());

@@ -15,7 +15,10 @@ public enum Feature {
   INHERITED_TTL(6),
 
   /** Messages and log records carry the committed index that their sender knows. */
-  STAMPS(6);
+  STAMPS(6),
+
+  /** A backup is one checkpoint, and a restore fills many tables at once. */
+  CHECKPOINTS(6);
 
   private final int since;
 

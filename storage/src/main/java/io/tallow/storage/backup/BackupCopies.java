@@ -41,6 +41,7 @@ public final class BackupCopies {
 
   private final Services services;
   private final CopyMemory memory;
+  private final CheckpointExports checkpoints;
   private final Map<Region, Checked> checked = new WeakHashMap<>();
   private final Map<Export, CompletableFuture<RegionRequest.Exported>> exports = new HashMap<>();
   private final Map<RegionRequest.Import, CompletableFuture<Done>> imports = new HashMap<>();
@@ -56,6 +57,15 @@ public final class BackupCopies {
             services.loop(),
             HeapShare.BACKUPS.of(services.config().heap()),
             services.engine()::displaceCaches);
+    checkpoints = new CheckpointExports(services, memory);
+  }
+
+  public CompletableFuture<RegionRequest.Rebuilt> rebuild(RegionRequest.Rebuild request) {
+    return checkpoints.rebuild(request);
+  }
+
+  public CompletableFuture<Done> export(RegionRequest.ExportObjects request) {
+    return checkpoints.export(request);
   }
 
   public CompletableFuture<RegionRequest.Exported> export(
@@ -134,7 +144,7 @@ public final class BackupCopies {
         .thenCompose(_ -> contents);
   }
 
-  private static <K, R> CompletableFuture<R> join(
+  static <K, R> CompletableFuture<R> join(
       Map<K, CompletableFuture<R>> running, K key, Supplier<CompletableFuture<R>> start) {
     CompletableFuture<R> work = running.get(key);
     if (work == null) {

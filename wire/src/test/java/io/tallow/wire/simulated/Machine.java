@@ -3,6 +3,7 @@ package io.tallow.wire.simulated;
 import io.tallow.wire.Address;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
 
 /** An address and a volume, with at most one process. */
@@ -33,6 +34,10 @@ public final class Machine {
   /** The loop of the process that runs now. */
   public Loop loop() {
     return process();
+  }
+
+  public Stamp stamp() {
+    return process.stamp();
   }
 
   public Cores cores() {

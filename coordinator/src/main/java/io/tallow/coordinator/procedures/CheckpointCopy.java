@@ -1,0 +1,262 @@
+package io.tallow.coordinator.procedures;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.procedures.BackupIndex.Part;
+import io.tallow.coordinator.procedures.Checkpoint.Source;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Region;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TallowException;
+import io.tallow.model.version.Since;
+import io.tallow.procedure.Ledger;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.Done;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.runtime.Environment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a backup of one {@link Checkpoint}. Storage nodes first rebuild each region, which turns
+ * its log records into objects and so frees the logs soon. They then copy the older objects.
+ *
+ * <p>The disk nodes keep what it needs only while they have room. If something is gone, it takes a
+ * later checkpoint, and keeps the files that it has copied.
+ */
+final class CheckpointCopy {
+  /** A suspension or a cancellation takes effect, and progress shows, after about so long. */
+  private static final Duration SLICE = Duration.ofSeconds(1);
+
+  private static final int MOST_A_SLICE = 4096;
+  private static final int OBJECTS_A_REQUEST = 8;
+
+  /** A read also fails while disk nodes restart, which is no reason to begin again. */
+  private static final Duration PATIENCE_WITH_LOSS = Duration.ofSeconds(5);
+
+  /** The one step of such a backup. Only the leader's memory has its progress. */
+  @Since(6)
+  record Copy(Backup.Job job) implements Backup.Writing {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return context.checkpoints().of(job).advance();
+    }
+  }
+
+  private record Chunk(Source source, List<ObjectName> names) {}
+
+  private record File(long filedUnder, ObjectName name) {}
+
+  /** The work on one checkpoint. A late reply changes only the attempt that asked. */
+  private static final class Attempt {
+    final Checkpoint checkpoint;
+    final Map<Long, Source> toRebuild = new LinkedHashMap<>();
+    final Set<Chunk> toCopy = new LinkedHashSet<>();
+    final Map<Long, List<Part>> partsByTable = new HashMap<>();
+    @Nullable Long missingSince;
+
+    Attempt(Checkpoint checkpoint) {
+      this.checkpoint = checkpoint;
+      checkpoint.sources().forEach(source -> toRebuild.put(source.region().id(), source));
+    }
+  }
+
+  private final Context context;
+  private final Ledger<Task> ledger;
+  private final Backup.Job job;
+  private final Set<File> copied = new HashSet<>();
+  private @Nullable Attempt present;
+
+  CheckpointCopy(Context context, Ledger<Task> ledger, Backup.Job job) {
+    this.context = context;
+    this.ledger = ledger;
+    this.job = job;
+  }
+
+  boolean needsLogs() {
+    return present == null || !present.toRebuild.isEmpty();
+  }
+
+  private Outcome<Task, Change> advance() {
+    Attempt attempt = present;
+    if (attempt == null) {
+      return doubt()
+          .orElseGet(() -> context.call("the disk nodes", context.checkpoints()::pin, _ -> take()));
+    }
+    if (!attempt.checkpoint.logs().haveEnds()) {
+      return work(attempt, "the ends of the logs", attempt.checkpoint.logs()::findEnds);
+    }
+    if (context.environment().network().stamp().index() > context.state().index()) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          "a node has heard from a copy of this cluster that is further on, so the backup could miss"
+              + " rows; keep the copy apart, restart all nodes, and run it again");
+    }
+    int regions = attempt.checkpoint.sources().size();
+    if (!attempt.toRebuild.isEmpty()) {
+      return work(
+          attempt,
+          "the newest rows, %d of %d regions copied"
+              .formatted(regions - attempt.toRebuild.size(), regions),
+          io -> slice(io, attempt.toRebuild.values(), source -> rebuild(io, attempt, source)));
+    }
+    if (!attempt.toCopy.isEmpty()) {
+      int left = attempt.toCopy.stream().mapToInt(some -> some.names.size()).sum();
+      return work(
+          attempt,
+          "the older rows, %d objects left".formatted(left),
+          io -> slice(io, attempt.toCopy, objects -> copy(io, attempt, objects)));
+    }
+    return complete(attempt);
+  }
+
+  private Optional<Outcome<Task, Change>> doubt() {
+    return Checkpoint.regionInDoubt(context, job)
+        .map(region ->
+            context.waitOn(
+                region.id(),
+                "table %s to recover from an accepted loss"
+                    .formatted(context.catalog().table(region.tableId()).schema().name())));
+  }
+
+  private Outcome<Task, Change> take() {
+    return doubt()
+        .orElseGet(() -> {
+          present = new Attempt(new Checkpoint(context, ledger, job));
+          return context.next(new Copy(job), new Change.CheckpointTaken());
+        });
+  }
+
+  /** Any failure shows in the procedure, and the step then runs again. */
+  private Outcome<Task, Change> work(
+      Attempt attempt, String progress, Function<Environment, CompletableFuture<Done>> work) {
+    return context.call(
+        progress,
+        io ->
+            work.apply(io)
+                .exceptionally(failure -> {
+                  TallowException error = TallowException.of(failure);
+                  if (error.code() != ErrorCode.SERIALIZATION_FAILURE) {
+                    throw error;
+                  }
+                  noteMissing(attempt, io.loop().nanoTime());
+                  throw new TallowException(
+                      ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()));
+                }),
+        _ -> {
+          attempt.missingSince = null;
+          return advance();
+        });
+  }
+
+  private void noteMissing(Attempt attempt, long now) {
+    if (attempt.missingSince == null) {
+      attempt.missingSince = now;
+    } else if (attempt.equals(present)
+        && now - attempt.missingSince > PATIENCE_WITH_LOSS.toNanos()) {
+      present = null;
+    }
+  }
+
+  private static <T> CompletableFuture<Done> slice(
+      Environment io, Collection<T> left, Function<T, CompletableFuture<?>> work) {
+    long end = io.loop().nanoTime() + SLICE.toNanos();
+    return Parallel.each(
+        io.loop(),
+        left.stream().limit(MOST_A_SLICE).toList().iterator(),
+        item -> io.loop().nanoTime() < end ? work.apply(item) : completedFuture(Done.DONE));
+  }
+
+  private CompletableFuture<?> rebuild(Environment io, Attempt attempt, Source source) {
+    var request =
+        new RegionRequest.Rebuild(
+            job.folder(), job.id(), source.filedUnder(), attempt.checkpoint.of(source));
+    return ask(io, source, request)
+        .thenAccept(rebuilt -> {
+          if (attempt.toRebuild.remove(source.region().id()) == null) {
+            return;
+          }
+          attempt
+              .partsByTable
+              .computeIfAbsent(source.region().tableId(), _ -> new ArrayList<>())
+              .add(new Part(source.filedUnder(), source.region().range(), rebuilt.contents()));
+          rebuilt.toCopy().stream()
+              .filter(name -> !copied.contains(new File(source.filedUnder(), name)))
+              .gather(Gatherers.windowFixed(OBJECTS_A_REQUEST))
+              .forEach(names -> attempt.toCopy.add(new Chunk(source, names)));
+        });
+  }
+
+  private CompletableFuture<?> copy(Environment io, Attempt attempt, Chunk objects) {
+    Source source = objects.source;
+    var request =
+        new RegionRequest.ExportObjects(
+            job.folder(),
+            job.id(),
+            source.filedUnder(),
+            source.region().id(),
+            attempt.checkpoint.placementOf(source),
+            objects.names);
+    return ask(io, source, request)
+        .thenRun(() -> {
+          attempt.toCopy.remove(objects);
+          objects.names.forEach(name -> copied.add(new File(source.filedUnder(), name)));
+        });
+  }
+
+  /** Regions are spread evenly, so their owners are the first choice. Any storage node will do. */
+  private <R> CompletableFuture<R> ask(Environment io, Source source, RegionRequest<R> request) {
+    Region region = source.region();
+    long worker = region.lease();
+    if (context.state().leases().findLive(worker) == null) {
+      OwnerChooser others = context.owners(1);
+      if (others == null) {
+        throw new TallowException(ErrorCode.UNAVAILABLE, "no storage node is usable");
+      }
+      worker = others.choose(region.group());
+    }
+    return context.folders().copy(worker, request).apply(io);
+  }
+
+  private Outcome<Task, Change> complete(Attempt attempt) {
+    Checkpoint checkpoint = attempt.checkpoint;
+    Function<Long, List<Part>> parts =
+        tableId ->
+            attempt.partsByTable.getOrDefault(tableId, List.of()).stream()
+                .sorted(Comparator.comparingLong(part -> part.range().first()))
+                .toList();
+    FolderCalls calls = context.folders();
+    return calls.call(
+        job.folder(),
+        index ->
+            index.writeTables(
+                job,
+                context.config().clusterId(),
+                TimeUnit.NANOSECONDS.toMillis(checkpoint.wallNanos()),
+                checkpoint.schemas(),
+                id -> completedFuture(parts.apply(id)),
+                checkpoint.tokens()),
+        header ->
+            calls.call(
+                job.folder(),
+                index -> index.complete(job, header),
+                _ -> context.next(new Backup.Prune(job, null))));
+  }
+}

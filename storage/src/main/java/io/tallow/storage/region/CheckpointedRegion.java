@@ -1,0 +1,185 @@
+package io.tallow.storage.region;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.engine.RegionStore;
+import io.tallow.engine.object.RegionObjects;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Done;
+import io.tallow.wire.LogSpan;
+import io.tallow.wire.RegionCheckpoint;
+import io.tallow.wire.RegionRequest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds a region as a checkpoint has it (S26), and flushes it into memory. Any storage node can
+ * do that, since it only reads the disk nodes. The region's owner takes no part.
+ */
+public final class CheckpointedRegion implements RegionObjects {
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** No owner counts this far, so the new objects take no name that a backup holds or will hold. */
+  private static final long LEAST_SEQUENCE = 1L << 61;
+
+  /** A manifest with all of the region's rows, and those of its objects that no disk node has. */
+  public record Flushed(RegionRequest.Exported contents, Map<ObjectName, byte[]> made) {}
+
+  private final Services services;
+  private final RegionCheckpoint source;
+  private final TableSchema withoutTtl;
+  private final Map<ObjectName, byte[]> made = new TreeMap<>();
+  private long nextSequence;
+  private @Nullable ObjectName manifest;
+  private boolean isDirty;
+
+  private CheckpointedRegion(Services services, RegionCheckpoint source) {
+    this.services = services;
+    this.source = source;
+    withoutTtl = source.schema().withEachExpiry(each -> each.withExpiry(0, each.expiredBefore()));
+    nextSequence = services.loop().random().nextLong(LEAST_SEQUENCE, 2 * LEAST_SEQUENCE);
+    manifest = source.manifest();
+  }
+
+  /** Completes on the loop. It fails as {@link #lost} says if the disk nodes lack something. */
+  public static CompletableFuture<Flushed> rebuild(Services services, RegionCheckpoint source) {
+    var region = new CheckpointedRegion(services, source);
+    return services
+        .loop()
+        .adopt(services.engine().open(source.range(), source.manifest(), region))
+        .thenCompose(store -> region.fill(store).whenComplete((_, _) -> store.close()));
+  }
+
+  /** Marks a failed read from the disk nodes, after which a later checkpoint may do better. */
+  public static <T> CompletableFuture<T> lost(CompletableFuture<T> read) {
+    return read.exceptionally(failure -> {
+      throw new TallowException(
+          ErrorCode.SERIALIZATION_FAILURE,
+          String.valueOf(TallowException.of(failure).getMessage()));
+    });
+  }
+
+  private CompletableFuture<Flushed> fill(RegionStore store) {
+    CompletableFuture<Done> filled = settle(store);
+    for (LogSpan span : source.logs()) {
+      filled = filled.thenCompose(_ -> replay(store, span));
+    }
+    byte[] rows = source.blockRows();
+    return filled
+        .thenCompose(done -> rows == null ? completedFuture(done) : apply(store, List.of(rows)))
+        .thenCompose(_ -> flush(store))
+        .thenCompose(_ -> services.loop().adopt(store.listsLostObjects()))
+        .thenCompose(
+            listsLost -> run(listsLost ? store.relist(withoutTtl, source.nowNanos()) : null))
+        .thenApply(_ -> {
+          List<ObjectName> objects = store.liveObjects().stream().distinct().toList();
+          made.keySet().retainAll(objects);
+          return new Flushed(new RegionRequest.Exported(manifest, objects), made);
+        });
+  }
+
+  private CompletableFuture<Done> settle(RegionStore store) {
+    OptionalLong staged = store.stagedCorrection();
+    if (staged.isEmpty()) {
+      return completedFuture(Done.DONE);
+    }
+    boolean hasCommitted =
+        staged.getAsLong() == source.correction() && !store.hasForeignStage(source.schema());
+    return run(store.settle(staged.getAsLong(), hasCommitted, source.nowNanos()));
+  }
+
+  private CompletableFuture<Done> replay(RegionStore store, @Nullable LogSpan span) {
+    if (span == null) {
+      return completedFuture(Done.DONE);
+    }
+    return lost(services.log().read(source.regionId(), span, PAGE_BYTES))
+        .thenCompose(page ->
+            apply(
+                    store,
+                    page.payloads().stream()
+                        .filter(payload -> Change.stampOf(payload) < source.stamp())
+                        .toList())
+                .thenCompose(done ->
+                    store.unflushedBytes() < services.config().flushBytes()
+                        ? completedFuture(done)
+                        : flush(store))
+                .thenCompose(_ -> replay(store, page.rest())));
+  }
+
+  private CompletableFuture<Done> apply(RegionStore store, List<byte[]> payloads) {
+    if (payloads.isEmpty()) {
+      return completedFuture(Done.DONE);
+    }
+    isDirty = true;
+    boolean mayBeAncestors = source.logs().stream().anyMatch(span -> span.ancestor() != 0);
+    return services
+        .loop()
+        .offload(() -> {
+          for (byte[] payload : payloads) {
+            Change change = Change.fromPayload(payload);
+            (mayBeAncestors ? change.within(source.range()) : change).applyTo(store);
+          }
+          return Done.DONE;
+        });
+  }
+
+  private CompletableFuture<Done> flush(RegionStore store) {
+    RegionStore.Rewrite flush = isDirty ? store.flush(withoutTtl, source.nowNanos(), false) : null;
+    isDirty = false;
+    return run(flush);
+  }
+
+  private CompletableFuture<Done> run(RegionStore.@Nullable Rewrite rewrite) {
+    if (rewrite == null) {
+      return completedFuture(Done.DONE);
+    }
+    return services
+        .loop()
+        .adopt(rewrite.write())
+        .whenComplete((written, failure) -> {
+          if (failure != null) {
+            rewrite.abandon();
+          } else {
+            rewrite.install();
+            manifest = written;
+          }
+        })
+        .thenApply(_ -> Done.DONE);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> read(ObjectName name, int offset, int length) {
+    return completedFuture(name)
+        .thenComposeAsync(
+            _ -> {
+              byte[] own = made.get(name);
+              return own != null
+                  ? completedFuture(
+                      Arrays.copyOfRange(own, offset, length < 0 ? own.length : offset + length))
+                  : lost(
+                      services
+                          .objects()
+                          .get(source.placement(), source.regionId(), name, offset, length));
+            },
+            services.loop());
+  }
+
+  @Override
+  public CompletableFuture<ObjectName> write(byte[] bytes) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          var name = new ObjectName(source.epoch(), nextSequence++);
+          made.put(name, bytes);
+          return name;
+        },
+        services.loop());
+  }
+}

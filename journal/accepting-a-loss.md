@@ -24,21 +24,23 @@ The acceptance used to outlast the skip, since one more skip did no harm. A seco
 
 ## Columns
 
-Only two changes give a column's id values that its earlier definition misreads: a widening that is stored alike, and a first default. Neither can be taken back, so the widest definition in any flush mark is right, and marks need no order among them.
+Three changes leave values under a column's id that its earlier definition misreads: a widening that is stored alike, a first default, and a drop. None can be taken back, so the salvage repeats each that any flush mark shows, and marks need no order among them.
 
 | For values that are only in the log | Verdict |
 |---|---|
 | A widening flushes first | This was the plan. `ALTER` would then need room on the disks, and every region a flush under a version that has not committed. |
 | **The replay leaves out rows that do not fit** | Chosen. Such a row was written after the older folder, so it is among the accepted losses. NULLs under a lost default were already left out there. |
 
-A mark lists every column, and not only those with a declared type. Otherwise a column that was widened to `BIGINT` and one that was dropped would look alike. A plain column takes 2 or 3 bytes.
-The first mark of version 6 does not know the columns that were dropped before it, so it records the id from which its list is complete. That is why idle regions flush once when version 6 is turned on.
+**We first missed the drop.** We let a dropped column come back, as 0.5.1 did, and kept up to 4,096 dropped columns in each mark to know their types. `RandomLossTest` then failed on 3 of 300 seeds.
+A flush after the drop had left out a value that was written *before* the older folder, and an older object showed the value that it had overwritten. So the column is dropped again.
+That also made the mark simpler: it lists the present columns, at 2 or 3 bytes for a plain one, and the next id.
 
 A view that reads a changed column would have barred the change, so the lost history had dropped it. The salvage drops it again. 0.5.1 kept the view and left the field unmended.
 
 ## Data of earlier releases
 
-Refusing every manifest from before version 6 would have been the shortest rule, and would have refused every busy table of a cluster in mid-upgrade. Marks of 0.5.1 do list the fields with defaults, so they prove a table in which no column can be widened in place. Tables that collectors made are all of that kind.
+Refusing every manifest from before version 6 would have been the shortest rule, and would have refused every busy table of a cluster in mid-upgrade. Marks of 0.5.1 do list the fields with defaults, so they prove a table in which no column can be widened in place. Tables that collectors made are all of that kind. Such a mark shows no drop, so there a dropped column comes back as it did in 0.5.1, among the losses that the manual lists.
+Idle regions flush once when version 6 is turned on, so that a folder from before then can still prove their tables.
 
 Such a mark lacks a field that 0.5.0 had dropped. So it counts only if the older folder's storage nodes ran 0.5.1, which `Build.isUpgraded` records. The same fact says whether every split left a note.
 A storage node's registration would overwrite it, and so waits for the salvage.

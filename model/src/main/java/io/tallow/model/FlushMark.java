@@ -7,9 +7,8 @@ import io.tallow.model.bytes.ByteSource;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +18,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the manifest holds all that was logged under earlier epochs
  * @param beforeEntry and all of this epoch before this entry of its owner's log
- * @param columns the table's, and then those that were dropped, since objects may still hold them
- * @param completeFrom objects hold no column from this id on that is not listed, or {@link
- *     #ONLY_DEFAULTS}
+ * @param nextColumnId the table's, so that a column below it which is not listed has been dropped;
+ *     or {@link #ONLY_DEFAULTS}
  */
-public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int completeFrom) {
+public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int nextColumnId) {
   /** Before cluster version 6, a mark lists only the fields that store NULL, and no types. */
   private static final int ONLY_DEFAULTS = -1;
 
@@ -80,38 +78,30 @@ public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int co
     }
   }
 
-  /** For a region that has no objects yet. */
-  public static FlushMark ofEmptyRegion() {
-    return new FlushMark(0, 0, List.of(), 0);
-  }
-
   public boolean hasTypes() {
-    return completeFrom != ONLY_DEFAULTS;
+    return nextColumnId != ONLY_DEFAULTS;
   }
 
   public FlushMark at(long newEpoch, long newEntry) {
-    return new FlushMark(newEpoch, newEntry, columns, completeFrom);
+    return new FlushMark(newEpoch, newEntry, columns, nextColumnId);
   }
 
-  /**
-   * The mark of a manifest that was written under this version of the table.
-   *
-   * @param withTypes false for a mark that 0.5.1 can read
-   */
-  public FlushMark under(TableSchema table, boolean withTypes) {
-    Map<Integer, Form> byId = new LinkedHashMap<>();
-    table.columns().forEach(column -> byId.put(column.id(), Form.of(column)));
-    if (hasTypes() || !withTypes) {
-      columns.forEach(form -> byId.putIfAbsent(form.id(), form));
-    }
-    List<Form> all = byId.values().stream().filter(form -> withTypes || form.storesNull).toList();
-    int kept = Math.min(all.size(), TableSchema.MOST_COLUMNS);
-    int complete = hasTypes() ? completeFrom : table.nextColumnId();
-    for (Form forgotten : all.subList(kept, all.size())) {
-      complete = Math.max(complete, forgotten.id() + 1);
-    }
-    return new FlushMark(
-        epoch, beforeEntry, all.subList(0, kept), withTypes ? complete : ONLY_DEFAULTS);
+  /** The mark of a manifest that was written under this version of the table. */
+  public FlushMark under(TableSchema table) {
+    List<Form> forms = table.columns().stream().map(Form::of).toList();
+    return new FlushMark(epoch, beforeEntry, forms, table.nextColumnId());
+  }
+
+  /** The same as 0.5.1 reads it. Dropped fields stay listed, since objects may still hold them. */
+  public FlushMark withDefaultsOf(TableSchema table) {
+    List<Form> fields =
+        Stream.concat(under(table).columns.stream(), columns.stream())
+            .filter(Form::storesNull)
+            .map(form -> new Form(form.id(), Declaration.NONE, true))
+            .distinct()
+            .limit(TableSchema.MOST_COLUMNS)
+            .toList();
+    return new FlushMark(epoch, beforeEntry, fields, ONLY_DEFAULTS);
   }
 
   public static FlushMark of(byte[] section) {
@@ -121,10 +111,10 @@ public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int co
     int end = section.length - FIXED_BYTES;
     ByteBuffer bytes = ByteBuffer.wrap(section);
     List<Form> columns = new ArrayList<>();
-    int completeFrom = ONLY_DEFAULTS;
+    int nextColumnId = ONLY_DEFAULTS;
     if (bytes.getLong(end) == SIGNATURE_OF_FORMS + end) {
       var source = new ByteSource(section, 0);
-      completeFrom = source.getCount();
+      nextColumnId = source.getCount();
       while (source.position() < end) {
         columns.add(Form.readFrom(source));
       }
@@ -134,13 +124,13 @@ public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int co
       }
     }
     bytes.position(end + Long.BYTES);
-    return new FlushMark(bytes.getLong(), bytes.getLong(), columns, completeFrom);
+    return new FlushMark(bytes.getLong(), bytes.getLong(), columns, nextColumnId);
   }
 
   public byte[] toSection() {
     var forms = new ByteSink(16);
     if (hasTypes()) {
-      forms.putUnsigned(completeFrom);
+      forms.putUnsigned(nextColumnId);
       columns.forEach(form -> form.writeTo(forms));
     }
     int length = hasTypes() ? forms.size() : columns.size() * Integer.BYTES;

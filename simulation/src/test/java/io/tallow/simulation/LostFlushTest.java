@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
@@ -148,9 +149,9 @@ final class LostFlushTest {
 
   @Test
   void aNullStaysNullThoughTheDropOfItsFieldIsLostToo() throws IOException {
-    start(Duration.ofHours(1), 6);
-    sql("CREATE TABLE farms (id INTEGER PRIMARY KEY, name TEXT, mw BIGINT)");
-    sql("INSERT INTO farms VALUES (1, 'north', 10)");
+    start(Duration.ofHours(1), 5);
+    sql("CREATE TABLE farms (id TEXT PRIMARY KEY, name TEXT, mw BIGINT)");
+    sql("INSERT INTO farms VALUES ('1', 'north', 10)");
     Runnable loseLaterEntries = stage.consensus.rollBackLater();
     sql("ALTER TABLE farms ALTER mw SET DEFAULT 5");
     sql("UPDATE farms SET mw = NULL");
@@ -178,7 +179,7 @@ final class LostFlushTest {
     stage.acceptLoss(stage.leader(), loseLaterEntries);
     stage.world.runFor(Duration.ofSeconds(15));
 
-    sql("INSERT INTO farms (mw) VALUES (8)");
+    sql("INSERT INTO farms VALUES (3, 8)");
     assertThat(sql("SELECT mw FROM farms ORDER BY id")).isEqualTo("[[null], [7], [8]]");
   }
 
@@ -246,27 +247,27 @@ final class LostFlushTest {
     assertThat(typeOf("logged", "n")).isEqualTo("[[" + before + "]]");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norDoesOneOfAFieldThatWasThenDropped(boolean flushedBefore) throws IOException {
+  /** The flush after the drop leaves out the 2, and an older object still has the 1. */
+  @Test
+  void aDroppedFieldDoesNotComeBackWithAnOverwrittenValue() throws IOException {
     start(Duration.ofHours(1), 6);
     sql("CREATE TABLE farms (id TEXT PRIMARY KEY, name TEXT, mw INTEGER)");
+    sql("CREATE VIEW sizes AS SELECT mw FROM farms");
     sql("INSERT INTO farms VALUES ('a', 'north', 1)");
+    sql("UPDATE farms SET name = 'south'");
+    sql("INSERT INTO farms (id, mw) VALUES ('a', 2)");
     lose(
         stage.consensus.rollBackLater(),
-        "ALTER TABLE farms ALTER mw TYPE BIGINT",
-        "INSERT INTO farms VALUES ('b', 'south', 5000000000)",
-        flushedBefore ? "DELETE FROM farms WHERE id = 'a'" : "SELECT 1",
-        "ALTER TABLE farms DROP mw",
+        "ALTER TABLE farms DROP mw CASCADE",
         "UPDATE farms SET name = 'west'");
 
-    assertThat(sql("SELECT mw FROM farms WHERE id = 'b'") + typeOf("farms", "mw"))
-        .isEqualTo(flushedBefore ? "[[5000000000]][[bigint]]" : "[[null]][[integer]]");
+    assertThat(sql("SELECT * FROM farms")).isEqualTo("[[a, west]]");
+    assertThat(client.decide(DATABASE, "SELECT * FROM sizes").error()).contains("does not exist");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"DROP TABLE", "TRUNCATE"})
-  void norOneOfATableThatIsBroughtBackAgain(String removal) throws IOException {
+  void aTableThatIsBroughtBackAgainHasItsLostColumnsToo(String removal) throws IOException {
     start(Duration.ofHours(1), 6);
     sql("CREATE TABLE farms (id TEXT PRIMARY KEY, mw INTEGER, name TEXT)");
     sql("INSERT INTO farms VALUES ('a', 1, 'north')");
@@ -313,8 +314,29 @@ final class LostFlushTest {
           .isEqualTo("[[5000000000]][[bigint]]");
     } else {
       assertRefused("narrow");
-      sql("DROP TABLE narrow");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM narrow WHERE id = 'a'",
+        "UPDATE narrow SET mw = 1",
+        "INSERT INTO narrow VALUES ('b', 2)",
+        "ALTER TABLE narrow ALTER mw SET NOT NULL",
+        "ALTER TABLE narrow ADD extra TEXT; INSERT INTO narrow VALUES ('b', 2, 'c')",
+        "INSERT INTO plain SELECT * FROM narrow"
+      })
+  void whatNeedsARefusedTableFailsAndDoesNotHoldUpItsDrop(String statement) throws IOException {
+    beforeVersion6OnlyATableThatMayHaveBeenWidenedIsRefused(false);
+
+    assertThat(stage.await(client.sql(DATABASE, statement)).succeeded()).isFalse();
+    sql("DROP TABLE narrow");
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    assertThat(stage.ledger().unfinished()).isEmpty();
+    assertThat(stage.state().leases().all()).as("no log is kept for it").allMatch(Lease::isLive);
+    assertThat(client.decide(DATABASE, "UNDROP TABLE narrow").error()).contains("could not prove");
   }
 
   private String typeOf(String table, String column) {

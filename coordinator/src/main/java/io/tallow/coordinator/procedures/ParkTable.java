@@ -27,15 +27,15 @@ public record ParkTable(long tableId) implements Task.First {
 
   @Override
   public Outcome<Task, Change> run(Context context) {
-    if (owned(context).stream().anyMatch(context.stalledOpenings()::isStalled)) {
+    if (readable(context).stream().anyMatch(context.stalledOpenings()::isStalled)) {
       // It would keep other tables from their turns.
       return context.done();
     }
-    return owned(context).isEmpty()
+    return readable(context).isEmpty()
         ? park(context, null)
         : RegionSteps.whenAtRest(
             context,
-            () -> owned(context),
+            () -> readable(context),
             this,
             replies -> park(context, bytesOf(replies)),
             context::done);
@@ -45,6 +45,11 @@ public record ParkTable(long tableId) implements Task.First {
     return context.regions().ofTable(tableId).stream()
         .filter(region -> region.lease() != Tenure.NO_OWNER)
         .toList();
+  }
+
+  /** A refused region never opens, and so has nothing to release or flush. */
+  private List<Region> readable(Context context) {
+    return owned(context).stream().filter(region -> !region.isRefused()).toList();
   }
 
   private static @Nullable Long bytesOf(List<RegionRequest.HandedDown> replies) {

@@ -1,40 +1,37 @@
 package io.tallow.model.draft;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallow.model.AlterAction;
 import io.tallow.model.Column;
 import io.tallow.model.Declaration.Default;
 import io.tallow.model.FlushMark;
 import io.tallow.model.TableSchema;
-import io.tallow.model.expression.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Lets a table from an older catalog read manifests that were written since. Only two changes give
- * a column's id values that its earlier definition would misread: a wider type, and a first
- * default, from which on it stores NULL as a reserved value. Neither is ever taken back, so the
- * table can repeat them as its {@link FlushMark}s show them.
+ * Lets a table from an older catalog read manifests that were written since. Three changes leave
+ * values under a column's id that its earlier definition would misread:
+ *
+ * <ul>
+ *   <li>a wider type;
+ *   <li>a first default, from which on the field stores NULL as a reserved value;
+ *   <li>a drop, after which flushes leave out new values while objects keep overwritten ones.
+ * </ul>
+ *
+ * None is ever taken back, so the table can repeat them as its {@link FlushMark}s show them.
  */
 public final class LostColumns {
   private static final Default ANY = new Default(Default.Kind.NOW, null);
 
   private LostColumns() {}
 
-  /** Whether a mark would show every such change to these columns. */
+  /** Whether a mark would show every wider type and first default of these columns. */
   public static boolean areShownBy(FlushMark mark, TableSchema table) {
-    if (!mark.hasTypes()) {
-      return !mark.equals(FlushMark.NONE)
-          && table.columns().stream().noneMatch(Widening::canHappenInPlace);
-    }
-    Set<Integer> listed =
-        mark.columns().stream().map(FlushMark.Form::id).collect(Collectors.toSet());
-    return table.columns().stream()
-        .allMatch(column -> column.id() >= mark.completeFrom() || listed.contains(column.id()));
+    return mark.hasTypes()
+        || (!mark.equals(FlushMark.NONE)
+            && table.columns().stream().noneMatch(Widening::canHappenInPlace));
   }
 
   /** The table with the changes that a mark shows. Throws if that takes too many columns. */
@@ -45,6 +42,9 @@ public final class LostColumns {
     for (Column column : table.visibleColumns()) {
       FlushMark.Form form = forms.get(column.id());
       if (form == null) {
+        if (column.id() < mark.nextColumnId()) {
+          actions.add(new AlterAction.DropColumn(column.name(), false));
+        }
         continue;
       }
       Column flushed = column.withDeclaration(column.declaration().withTypeOf(form.type()));
@@ -65,15 +65,11 @@ public final class LostColumns {
    */
   public static TableSchema dropViews(CatalogDraft draft, TableSchema old, TableSchema changed) {
     var views = new Views(draft);
-    for (Column before : old.visibleColumns()) {
-      Column after = changed.column(before.id());
-      boolean isRetyped = ValueType.shownFor(before) != ValueType.shownFor(after);
-      if (!Rollups.readAlike(before, after)) {
+    views.follow(old, changed);
+    for (Column after : changed.visibleColumns()) {
+      if (!Rollups.readAlike(old.column(after.id()), after)) {
         views.dropWithDependents(
-            views.reading(old.name()).stream()
-                .filter(view -> requireNonNull(view.view()).uses(old.name(), before.id()))
-                .filter(view -> isRetyped || view.isMaterialized())
-                .toList());
+            views.using(old, after).stream().filter(TableSchema::isMaterialized).toList());
       }
     }
     return new Rollups(draft).withoutDropped(changed);

@@ -124,7 +124,7 @@ record Views(CatalogDraft draft) {
         .toList();
   }
 
-  private List<TableSchema> using(TableSchema table, Column column) {
+  List<TableSchema> using(TableSchema table, Column column) {
     return where(view -> view.uses(table.name(), column.id()));
   }
 

@@ -23,21 +23,22 @@ final class FlushMarks {
     if (flushedBefore != null || !region.tail().isInherited()) {
       long entry = flushedBefore != null ? flushedBefore : region.tail().flushedBefore();
       mark = mark.at(region.spec().epoch(), entry);
+    } else if (mark.equals(FlushMark.NONE) && region.folder().manifest() != null) {
+      return;
     }
-    if (!mark.equals(FlushMark.NONE)) {
-      boolean withTypes = coordinator.isOn(Feature.FLUSHED_COLUMNS);
-      rewrite.put(Section.FLUSH_MARK, mark.under(region.schema(), withTypes).toSection());
-    }
+    mark =
+        coordinator.isOn(Feature.FLUSHED_COLUMNS)
+            ? mark.under(region.schema())
+            : mark.withDefaultsOf(region.schema());
+    rewrite.put(Section.FLUSH_MARK, mark.toSection());
   }
 
-  /** Whether its manifest is from before cluster version 6. */
+  /** Whether it has a manifest from before cluster version 6. */
   static boolean lacksTypes(Region region) {
-    return !lastOf(region).hasTypes();
+    return region.folder().manifest() != null && !lastOf(region).hasTypes();
   }
 
   private static FlushMark lastOf(Region region) {
-    return region.folder().manifest() == null
-        ? FlushMark.ofEmptyRegion()
-        : FlushMark.of(region.store().section(Section.FLUSH_MARK));
+    return FlushMark.of(region.store().section(Section.FLUSH_MARK));
   }
 }

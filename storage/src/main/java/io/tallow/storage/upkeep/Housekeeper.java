@@ -109,7 +109,7 @@ public final class Housekeeper {
     }
   }
 
-  /** An idle region must record its columns' types too, before a lost change can drop one. */
+  /** An idle region records its columns too, so that an accepted loss can prove its table. */
   private void watchForFlushes(Region region) {
     if (flushesTypes && region.state() == RegionState.SERVING && FlushMarks.lacksTypes(region)) {
       region.tail().requireFlush();

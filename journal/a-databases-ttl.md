@@ -22,7 +22,8 @@ A table whose database was raised under an earlier release has another TTL than 
 The rule is an invariant: a table that follows never has a shorter TTL than its database. Stating it that way showed two more cases.
 
 - A gateway turned `'default'` into a length, and the statement then queued behind the raise. The leader now takes the longer of the two.
-- A table was dropped during the raise, and came back. It now gets the raise as of its drop, since nothing deleted its rows meanwhile.
+- A table was dropped during the raise, and came back. It gets the raise as of its drop, since nothing deleted its rows meanwhile.
+  At first `UNDROP` applied it. That missed every table without a record, since only the raise knows which TTL the database had. An outside test lost the rows of two such tables, so the raise now changes dropped tables itself.
 
 Materialized views do not follow. Their default is to keep buckets for ever, and the reply names one that has another TTL.
 

@@ -75,15 +75,45 @@ final class DatabaseTtlTest {
 
   @Test
   void withoutARecordATableFollowsIfItHasTheDatabasesTtl() {
-    start(cluster ->
-        cluster
-            .machines(Role.COORDINATOR)
-            .forEach(each -> cluster.install(each, new VersionRange(5, 5))));
+    start(DatabaseTtlTest::holdAtVersion5);
     makeTables();
     run("ALTER TABLE own SET (ttl = '50 seconds')");
     run("ALTER DATABASE south SET (ttl = '1 day')");
     assertThat(schemaOf("written").declaration().ttlOrigin()).isNull();
     assertThat(tablesWithRowsLater()).containsExactly("written", "asked");
+  }
+
+  @Test
+  void withoutARecordADroppedTableFollowsToo() {
+    start(DatabaseTtlTest::holdAtVersion5);
+    makeTables();
+    run("ALTER TABLE own SET (ttl = '50 seconds')");
+    List.of("DROP TABLE written", "TRUNCATE asked", "DROP TABLE own").forEach(this::run);
+    run("ALTER DATABASE south SET (ttl = '1 hour')");
+    run("ALTER DATABASE south SET (ttl = '1 day')");
+    stage.world.runFor(Duration.ofMinutes(2));
+    List.of("written", "asked", "own").forEach(table -> run("UNDROP TABLE " + table));
+    assertThat(tablesWithRowsLater()).containsExactly("written", "asked");
+    assertThat(ttlOf("written")).hasDays(1);
+  }
+
+  @Test
+  void aRaiseReachesADatabasesOnlyTableWhileItIsDropped() {
+    start(DatabaseTtlTest::holdAtVersion5);
+    run("CREATE TABLE asked" + COLUMNS + " WITH (ttl = 'default')");
+    run("INSERT INTO asked VALUES (now() - INTERVAL '50 seconds', 1), (now(), 2)");
+    stage.world.runFor(Duration.ofSeconds(20));
+    run("DROP TABLE asked");
+    run("ALTER DATABASE south SET (ttl = '1 day')");
+    stage.world.runFor(Duration.ofMinutes(2));
+    run("UNDROP TABLE asked");
+    assertThat(run("SELECT n FROM asked")).hasToString("[[2]]");
+  }
+
+  private static void holdAtVersion5(SimulatedCluster cluster) {
+    cluster
+        .machines(Role.COORDINATOR)
+        .forEach(each -> cluster.install(each, new VersionRange(5, 5)));
   }
 
   private void start(Consumer<SimulatedCluster> prepare) {

@@ -1,6 +1,9 @@
 package io.tallow.coordinator.procedures;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Dropped;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.ChangeScope;
 import io.tallow.model.Database;
@@ -20,6 +23,7 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Changes some of a database's options. If gateways or regions go by one of them, every table gets
@@ -111,6 +115,7 @@ sealed interface AlterDatabase extends Task {
 
   private static List<Change> commit(Context context, Database altered) {
     List<Change> changes = new ArrayList<>(List.of(new Change.DatabaseSet(altered)));
+    var inherited = new InheritedTtl(context, altered.id());
     // A longer window must not reopen a TTL whose rows may have been deleted.
     Expiry expiry = context.expiryIn(altered.id());
     for (TableSchema table : tablesOf(context, altered.id())) {
@@ -120,20 +125,31 @@ sealed interface AlterDatabase extends Task {
           mayRise
               ? SchemaEditor.successor(
                   table,
-                  new InheritedTtl(context, altered.id())
-                      .under(altered.options().ttlNanos(), table),
+                  inherited.under(altered.options().ttlNanos(), table),
                   TtlChange.of(context, table, expiry),
                   Set.of(TableChange.Kind.LIMITS))
               : table.after(TableChange.Kind.LIMITS);
       changes.add(new Change.TableAltered(next.withEachExpiry(expiry::settled)));
     }
+    for (Table table : context.catalog().droppedOf(altered.id())) {
+      TableSchema kept = table.schema();
+      TableSchema raised = inherited.under(altered.options().ttlNanos(), kept);
+      if (raised.ttlNanos() != kept.ttlNanos()) {
+        // No row has been deleted since the drop.
+        Dropped dropped = requireNonNull(table.dropped());
+        var change = TtlChange.of(context, kept, expiry.asOf(dropped.atNanos()));
+        changes.add(new Change.TableKept(change.withRegionsOf(kept, raised), dropped));
+      }
+    }
     return changes;
   }
 
-  /** The ids of the tables that get a longer TTL. */
+  /** The ids of the tables that get a longer TTL, dropped ones too. */
   private static Set<Long> raisedBy(Context context, Database altered) {
     var inherited = new InheritedTtl(context, altered.id());
-    return tablesOf(context, altered.id()).stream()
+    return Stream.concat(
+            tablesOf(context, altered.id()).stream(),
+            context.catalog().droppedOf(altered.id()).stream().map(Table::schema))
         .filter(table ->
             inherited.under(altered.options().ttlNanos(), table).ttlNanos() != table.ttlNanos())
         .map(TableSchema::id)

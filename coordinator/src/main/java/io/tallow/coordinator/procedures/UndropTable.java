@@ -183,17 +183,6 @@ sealed interface UndropTable extends Task {
       TableSchema table =
           SchemaEditor.heirOf(kept, context.state().nextId(), job.name())
               .withRollups(withFreeNames(context, kept));
-      TableSchema raised = new InheritedTtl(context, kept.databaseId()).admit(table);
-      if (raised.ttlNanos() != table.ttlNanos()) {
-        if (context.expiryTime() == Probe.UNKNOWN_TIME) {
-          return context.waitForTime();
-        }
-        // No row has been deleted since the drop.
-        long droppedAt = requireNonNull(job.kept(context).dropped()).atNanos();
-        table =
-            TtlChange.of(context, kept, context.expiryIn(kept.databaseId()).asOf(droppedAt))
-                .withRegionsOf(kept, raised);
-      }
       List<Change> changes =
           new ArrayList<>(
               List.of(new Change.TablePrepared(table), new Change.TableShown(table.id())));

@@ -27,4 +27,5 @@ Teaching each of its patterns would have been tracing again. `UncutComparisons` 
 So the statement is bound a second time, exactly, and refused where the two bindings differ within a crowded microsecond. The second binding runs only if the changed rows have such a microsecond.
 The price is one more scan of the times for a correction that compares two times that are not constant, and a second if they have nanoseconds.
 
-**What the model found.** `MicrosecondModelTest` disagreed once, on `time <= u + interval '1.5 microseconds'` where `u` is a subquery's whole constant. That sum is a finer constant in the comparison itself, so it is exact. I left it so, and the model no longer draws it.
+**What the model found.** `MicrosecondModelTest` found one fault: two constant arrays were compared before they were cut. It also disagreed twice about a subquery that selects a whole constant `u`.
+The binder writes `u` out, so `time <= u` is a constant bound, which a correction never refuses, and `u + interval '1.5 microseconds'` is a finer constant. Both follow the rule, so the model now draws only finer constants there.

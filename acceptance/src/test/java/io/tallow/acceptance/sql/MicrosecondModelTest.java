@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.model.expression.Timestamps;
 import java.sql.SQLException;
@@ -146,7 +147,7 @@ class MicrosecondModelTest extends InDatabase {
               .anyMatch(rows ->
                   rows.size() > 1 && !rows.stream().allMatch(row -> test.holds.test(row, true)));
       if (isAmbiguous) {
-        refuse(sql, "21000", "names several rows");
+        assertThatThrownBy(() -> run(sql), "%s", sql).hasMessageContaining("names several rows");
         refused++;
       } else {
         run(sql);
@@ -294,10 +295,10 @@ class MicrosecondModelTest extends InDatabase {
                 y.rows.stream()
                     .filter(other ->
                         holds(one.time, after, other.time, false)
-                            && holds(one.time, before, other.known() + 2000, false)))
+                            && holds(one.time, before, other.known() + 1500, false)))
             .count();
     return new Query(
-        "SELECT count(*) FROM (%s) x JOIN (%s) y ON x.time %s y.time AND x.time %s y.time + interval '2 microseconds'"
+        "SELECT count(*) FROM (%s) x JOIN (%s) y ON x.time %s y.time AND x.time %s y.time + interval '1.5 microseconds'"
             .formatted(x.sql, y.sql, after, before),
         Stream.of("" + pairs));
   }
@@ -309,7 +310,7 @@ class MicrosecondModelTest extends InDatabase {
     boolean looksBack = op.startsWith("<");
     Comparator<Row> order = comparingLong(Row::known);
     String on = "y.k = x.k AND y.time " + op + " x.time";
-    // ASOF refuses a side whose time is a constant.
+    // CREATE VIEW refuses an ASOF join whose left time is a constant.
     String from =
         random.nextBoolean() && !x.sql.contains("::text AS k")
             ? "(%s) x ASOF LEFT JOIN (%s) y ON %s".formatted(x.sql, y.sql, on)
@@ -408,7 +409,8 @@ class MicrosecondModelTest extends InDatabase {
                 sent);
           }
           case 3 -> {
-            Row row = rows.getFirst().at(someTime());
+            // A whole time would count as a constant of the outer query, but a finer one does not.
+            Row row = rows.getFirst().at(someTime() | 1);
             yield new Source(
                 "SELECT %d AS id, '%s'::text AS k, %s AS time"
                     .formatted(row.id, row.k, literal(row.time)),

@@ -61,6 +61,7 @@ class NanosecondsTest {
         "EXISTS (SELECT 1 FROM (VALUES (@), (NULL)) p (s) WHERE time = s::timestamptz)", 2L);
     assertFinds("EXISTS (SELECT 1 FROM unnest(ARRAY[@::timestamptz]) u WHERE u = time)", 2L);
     assertFinds("time = '2026-01-05 10:00:00.123456388Z'");
+    assertFinds("v = 2 AND ARRAY[@::timestamptz] = '{2026-01-05T10:00:00.123456388Z}'", 2L);
     assertFinds("time IN (VALUES ('2026-01-05 10:00:00.123456388Z'::timestamptz), (now()))", 2L);
     assertThat(
             column(

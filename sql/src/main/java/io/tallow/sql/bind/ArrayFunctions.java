@@ -14,7 +14,6 @@ import io.tallow.model.expression.Values;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -106,15 +105,12 @@ final class ArrayFunctions {
     if (elements == null) {
       return overRows(symbol, left, array, test.all());
     }
-    ZoneId zone = binder.context().zone();
     if (Comparisons.named(symbol) == (test.all() ? Operation.NOT_EQUAL : Operation.EQUAL)) {
-      Expression in = binder.microseconds().applyTo(Comparisons.in(left, elements, zone));
+      Expression in = binder.microseconds().in(left, elements);
       return test.all() ? Operators.not(in) : in;
     }
     return joined(
-        elements.stream()
-            .map(each -> binder.microseconds().applyTo(Comparisons.of(symbol, left, each, zone)))
-            .toList(),
+        elements.stream().map(each -> binder.microseconds().compare(symbol, left, each)).toList(),
         test.all());
   }
 

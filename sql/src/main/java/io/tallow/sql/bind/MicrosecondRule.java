@@ -16,10 +16,10 @@ import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.plan.Reductions;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
  * A PostgreSQL client reads times cut to microseconds, and may send them back or store them. So for
@@ -52,15 +52,30 @@ record MicrosecondRule(Context context, ColumnIds ids) {
     return true;
   }
 
-  /** Takes what {@link Comparisons} has built. */
-  Expression applyTo(Expression exact) {
+  Expression compare(String symbol, Expression left, Expression right) {
+    return applyTo(Comparisons.of(symbol, cutIfArray(left), cutIfArray(right), context.zone()));
+  }
+
+  Expression in(Expression value, List<Expression> candidates) {
+    List<Expression> others = Expressions.map(candidates, this::cutIfArray);
+    return applyTo(Comparisons.in(cutIfArray(value), others, context.zone()));
+  }
+
+  private Expression cutIfArray(Expression value) {
+    return value.type().isArray() ? searched(value) : value;
+  }
+
+  /** Takes what {@link Comparisons} has built, which has any constant on its right. */
+  private Expression applyTo(Expression exact) {
     if (!(exact instanceof Expression.Call call)) {
       return exact;
     }
     if (call.operation() == Operation.OR) {
       return call.mapChildren(this::applyTo);
     }
-    if (call.arguments().isEmpty() || !covers(call.argument(0))) {
+    if (call.arguments().isEmpty()
+        || call.argument(0).type().isArray()
+        || !covers(call.argument(0))) {
       return exact;
     }
     Expression left = call.argument(0);
@@ -90,18 +105,14 @@ record MicrosecondRule(Context context, ColumnIds ids) {
   }
 
   private Expression inList(Expression value, List<Expression> constants) {
+    boolean anyWhole = constants.stream().anyMatch(each -> !isFiner(each));
+    Expression matched = anyWhole && !Microseconds.isWhole(value) ? searched(value) : value;
     Map<Expression, List<Constant>> lists = new LinkedHashMap<>();
-    constants.stream()
-        .collect(Collectors.partitioningBy(MicrosecondRule::isFiner))
-        .forEach((areFiner, some) -> {
-          if (!some.isEmpty()) {
-            boolean cuts = !areFiner && !cut(value).equals(value) && widens(value);
-            lists.merge(
-                cuts ? cut(value) : value,
-                some.stream().map(each -> (Constant) (cuts ? cut(each) : each)).toList(),
-                Expressions::concat);
-          }
-        });
+    for (Expression each : constants) {
+      lists
+          .computeIfAbsent(isFiner(each) ? value : matched, _ -> new ArrayList<>())
+          .add((Constant) each);
+    }
     return Calls.join(
         Operation.OR,
         lists.entrySet().stream()

@@ -82,9 +82,7 @@ final class Operators {
   }
 
   Expression compare(String symbol, List<Expression> sides) {
-    return binder
-        .microseconds()
-        .applyTo(Comparisons.of(symbol, sides.get(0), sides.get(1), binder.context().zone()));
+    return binder.microseconds().compare(symbol, sides.get(0), sides.get(1));
   }
 
   private Expression in(List<Syntax> operands) {
@@ -101,9 +99,7 @@ final class Operators {
               ? beside(value, candidate)
               : binder.convert(binder.bindPreferring(candidate, shared), shared));
     }
-    return binder
-        .microseconds()
-        .applyTo(Comparisons.in(value, candidates, binder.context().zone()));
+    return binder.microseconds().in(value, candidates);
   }
 
   /** The type that several constants in a list share with the value, if that has fractions. */

@@ -29,3 +29,13 @@ The price is one more scan of the times for a correction that compares two times
 
 **What the model found.** `MicrosecondModelTest` found one fault: two constant arrays were compared before they were cut. It also disagreed twice about a subquery that selects a whole constant `u`.
 The binder writes `u` out, so `time <= u` is a constant bound, which a correction never refuses, and `u + interval '1.5 microseconds'` is a finer constant. Both follow the rule, so the model now draws only finer constants there.
+
+**Cost.** Two tables of a million rows with nanoseconds, in one process on four shared cores. The releases ran in turn, and gave the same answers. Each figure is the median and the worst of five runs after four to warm up, in ms.
+
+| | 0.5.1 | This rule |
+|---|---|---|
+| Join on tag and time, half an hour | 139, 175 | 160, 215 |
+| The same, whole tables | 2,655, 3,118 | 2,364, 3,385 |
+| As-of join, half an hour | 113, 247 | 98, 195 |
+| `UNION`, filtered above it | 66, 69 | 71, 76 |
+| `UPDATE` of an hour, bounded by a subquery | 122, 123 | 128, 150 |

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiredBefore as for a table
  * @param ttlCut as for a table
  */
-@Since(Rollup.SINCE)
+@Since(5)
 public record Rollup(
     String name,
     View view,
@@ -21,7 +21,6 @@ public record Rollup(
     long ttlNanos,
     long expiredBefore,
     @Nullable TtlCut ttlCut) {
-  public static final int SINCE = 5;
 
   /**
    * All that decides what the buckets hold.
@@ -31,7 +30,7 @@ public record Rollup(
    * @param query an encoded {@code RollupQuery}
    * @param firstTime earlier rows had expired when the rollup was made, and do not count
    */
-  @Since(SINCE)
+  @Since(5)
   public record Contents(int id, String query, long firstTime) {
     public Contents {
       // Every version of the table repeats it, and so does each region's manifest.

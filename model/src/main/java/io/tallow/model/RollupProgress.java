@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param staleRows about how many of its stored rows are in buckets that are due to be stored
  * @param failingBucket the start of the first bucket that cannot be computed, if there is one
  */
-@Since(Rollup.SINCE)
+@Since(5)
 public record RollupProgress(
     int rollupId,
     long rows,

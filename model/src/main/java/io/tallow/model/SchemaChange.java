@@ -143,10 +143,10 @@ public sealed interface SchemaChange {
       View view,
       boolean orReplace,
       @Since(value = 4, hint = true) @Nullable List<Long> sourceIds,
-      @Since(Rollup.SINCE) @Nullable String rollupQuery,
-      @Since(Rollup.SINCE) long ttlNanos,
-      @Since(Rollup.SINCE) boolean ifNotExists,
-      @Since(value = Rollup.SINCE, hint = true) @Nullable List<Column> rollupColumns)
+      @Since(5) @Nullable String rollupQuery,
+      @Since(5) long ttlNanos,
+      @Since(5) boolean ifNotExists,
+      @Since(value = 5, hint = true) @Nullable List<Column> rollupColumns)
       implements SchemaChange {
     public CreateView(
         String database,
@@ -172,7 +172,7 @@ public sealed interface SchemaChange {
       String name,
       boolean ifExists,
       boolean cascade,
-      @Since(Rollup.SINCE) boolean materialized)
+      @Since(5) boolean materialized)
       implements SchemaChange {
     public DropView(String database, String name, boolean ifExists, boolean cascade) {
       this(database, name, ifExists, cascade, false);

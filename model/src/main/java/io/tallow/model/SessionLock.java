@@ -7,9 +7,8 @@ import io.tallow.model.version.Since;
  *
  * @param exclusive false if other connections may share it
  */
-@Since(SessionLock.SINCE)
+@Since(5)
 public record SessionLock(long databaseId, String name, boolean exclusive) {
-  public static final int SINCE = 5;
 
   /** Each change of a connection's locks sends all of them through the coordinators' log. */
   public static final int MOST_OF_A_CONNECTION = 1000;

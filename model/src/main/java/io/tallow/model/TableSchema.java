@@ -50,8 +50,8 @@ public record TableSchema(
     @Since(4) long rowsSince,
     @Since(4) long alteredSince,
     @Since(value = 5, hint = true) @Nullable List<TableChange> changes,
-    @Since(TtlCut.SINCE) @Nullable TtlCut ttlCut,
-    @Since(Rollup.SINCE) @Nullable List<Rollup> rollups,
+    @Since(5) @Nullable TtlCut ttlCut,
+    @Since(5) @Nullable List<Rollup> rollups,
     @Since(5) @Nullable TableDeclaration declared,
     @Since(value = 5, hint = true) @Nullable List<OwedRows> owed,
     @Since(value = 5, hint = true) @Nullable ProvisionalExpiry provisional) {

@@ -8,9 +8,8 @@ import io.tallow.model.version.Since;
  *
  * @param earlierTtlNanos the TTL by which rows are deleted until then, or 0 for none
  */
-@Since(TtlCut.SINCE)
+@Since(5)
 public record TtlCut(long atNanos, long earlierTtlNanos) {
-  public static final int SINCE = 5;
 
   /** Marks what {@link TableSchema#withHiddenRows} gives. It is never stored. */
   public static final TtlCut TAKEN_BACK = new TtlCut(Long.MIN_VALUE, 0);

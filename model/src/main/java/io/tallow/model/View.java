@@ -23,7 +23,7 @@ public record View(
     List<Output> outputs,
     List<Source> sources,
     @Since(5) boolean typesAsDeclared,
-    @Since(Rollup.SINCE) boolean materialized) {
+    @Since(5) boolean materialized) {
   /** A view as it is stored before cluster version 5. */
   public View(String query, String zone, List<Output> outputs, List<Source> sources) {
     this(query, zone, outputs, sources, false);

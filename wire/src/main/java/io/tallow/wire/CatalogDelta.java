@@ -38,7 +38,7 @@ public record CatalogDelta(
     @Since(value = 3, hint = true) @Nullable Page page,
     @Since(value = 4, hint = true) long mostRowBytes,
     @Since(value = 4, hint = true) @Nullable List<Address> gateways,
-    @Since(PackedEntries.SINCE) @Nullable PackedEntries packed,
+    @Since(5) @Nullable PackedEntries packed,
     @Since(5) @Nullable Address referral)
     implements SharedReply {
 

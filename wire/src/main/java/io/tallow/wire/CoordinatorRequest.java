@@ -3,7 +3,6 @@ package io.tallow.wire;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.SchemaChange;
-import io.tallow.model.SessionLock;
 import io.tallow.model.StatementTry;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -92,7 +91,7 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   record Disks(
       List<NodeIdentity> disks,
       int wanted,
-      @Since(Segment.QUORUM_SINCE) int quorum,
+      @Since(5) int quorum,
       @Since(value = 5, hint = true) boolean notesMisses) {
     public Disks(List<NodeIdentity> disks, int wanted, int quorum) {
       this(disks, wanted, quorum, false);
@@ -104,7 +103,7 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   }
 
   /** Seals a lease's open segment where {@code next} begins, and opens that, in one entry (S11). */
-  record RollSegment(Segment next, @Since(Segment.WITHDRAWAL_SINCE) @Nullable Segment withdrawn)
+  record RollSegment(Segment next, @Since(5) @Nullable Segment withdrawn)
       implements CoordinatorRequest<Rolled> {
     public RollSegment(Segment next) {
       this(next, null);
@@ -199,7 +198,7 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    *
    * @param holdUp whether the object lacks its quorum for want of them, so that they need stand-ins
    */
-  @Since(NoteMissedCopies.SINCE)
+  @Since(5)
   record NoteMissedCopies(List<String> disks, @Since(value = 5, hint = true) boolean holdUp)
       implements CoordinatorRequest<Done> {
     public static final int SINCE = 5;
@@ -382,7 +381,7 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * @param hasHeld whether the connection has been told that it holds some
    * @param waitMillis how long the answer may wait for locks that others hold
    */
-  @Since(SessionLock.SINCE)
+  @Since(5)
   record SetLocks(LockHolder holder, boolean hasHeld, int waitMillis)
       implements CoordinatorRequest<LockHolder.Answer> {}
 

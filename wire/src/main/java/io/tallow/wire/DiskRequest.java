@@ -83,12 +83,12 @@ public sealed interface DiskRequest<R> extends Request<R> {
     /** Final for this lease. */
     FENCED,
     /** Accepted, but the log keeps old files, so the writer should {@link MeasurePressure}. */
-    @Since(LogPressure.SINCE)
+    @Since(5)
     ACCEPTED_PRESSING
   }
 
   /** Asks which of a log's entries keep the node's journal long. */
-  @Since(LogPressure.SINCE)
+  @Since(5)
   record MeasurePressure(long lease) implements DiskRequest<LogPressure> {}
 
   /** Stops a lease's appends until this node restarts, and measures its log from an entry (S12). */
@@ -244,11 +244,11 @@ public sealed interface DiskRequest<R> extends Request<R> {
       @Since(value = 5, hint = true) @Nullable List<Withdrawal> withdrawals) {}
 
   /** Makes the node remember, for its {@link Stock}, that a coordinator withdrew entries. */
-  @Since(Segment.WITHDRAWAL_SINCE)
+  @Since(5)
   record NoteWithdrawal(Withdrawal withdrawal, @Nullable String to)
       implements DiskRequest<Done>, Addressed {}
 
-  @Since(Segment.WITHDRAWAL_SINCE)
+  @Since(5)
   record Withdrawal(long lease, long firstEntry, long endEntry) {}
 
   /**

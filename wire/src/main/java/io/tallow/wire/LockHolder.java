@@ -10,10 +10,10 @@ import java.util.List;
  * @param id random. A connection takes a new one whenever it has held no lock.
  * @param sequence rises with each change of the locks, so that a late request is ignored
  */
-@Since(SessionLock.SINCE)
+@Since(5)
 public record LockHolder(
     long id, String gateway, String token, long sequence, List<SessionLock> locks) {
-  @Since(SessionLock.SINCE)
+  @Since(5)
   public enum Outcome {
     HELD,
     /** Nothing has changed yet, and the request keeps its place in the queue. */
@@ -24,11 +24,11 @@ public record LockHolder(
     LOST
   }
 
-  @Since(SessionLock.SINCE)
+  @Since(5)
   public record Answer(Outcome outcome) {}
 
   /** For those that wait, the locks are the ones that they lack. */
-  @Since(SessionLock.SINCE)
+  @Since(5)
   public record Listing(List<LockHolder> holding, List<LockHolder> waiting) {}
 
   public LockHolder withLocks(List<SessionLock> others) {

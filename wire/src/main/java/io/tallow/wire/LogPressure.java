@@ -9,8 +9,7 @@ import io.tallow.model.version.Since;
  * @param urgentBefore those before this one take room that is short, and must be flushed at once
  * @param overLimit the writer must append nothing until its log has been trimmed
  */
-@Since(LogPressure.SINCE)
+@Since(5)
 public record LogPressure(long oldBefore, long urgentBefore, boolean overLimit) {
-  public static final int SINCE = 5;
   public static final LogPressure NONE = new LogPressure(0, 0, false);
 }

@@ -19,7 +19,7 @@ public record LogSpan(
     long firstEntry,
     long endEntry,
     List<Segment> segments,
-    @Since(RegionSpec.Successor.SINCE) long ancestor,
+    @Since(5) long ancestor,
     @Since(value = 5, hint = true) boolean mayBeFlushed) {
   public LogSpan(long epoch, long firstEntry, long endEntry, List<Segment> segments) {
     this(epoch, firstEntry, endEntry, segments, 0, false);

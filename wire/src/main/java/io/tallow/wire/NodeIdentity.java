@@ -16,8 +16,7 @@ public record NodeIdentity(
     String host,
     Address address,
     long bootId,
-    @Since(value = NodeIdentity.RACKS_SINCE, hint = true) @Nullable String rack) {
-  public static final int RACKS_SINCE = 3;
+    @Since(value = 3, hint = true) @Nullable String rack) {
 
   public NodeIdentity(String name, Role role, String host, Address address, long bootId) {
     this(name, role, host, address, bootId, null);

@@ -3,8 +3,6 @@ package io.tallow.wire;
 import io.tallow.model.version.Since;
 
 /** The tables and routes of a large {@link CatalogDelta}, compressed. */
-@Since(PackedEntries.SINCE)
+@Since(5)
 @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares it.
-public record PackedEntries(byte[] deflated) {
-  public static final int SINCE = 5;
-}
+public record PackedEntries(byte[] deflated) {}

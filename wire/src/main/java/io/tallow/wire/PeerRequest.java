@@ -8,10 +8,8 @@ public sealed interface PeerRequest<R> extends Request<R> {
   record Ping() implements PeerRequest<Done> {}
 
   /** Asks which process an address leads to. Unlike a probe, it tells that process nothing. */
-  @Since(Identify.SINCE)
-  record Identify() implements PeerRequest<Life> {
-    public static final int SINCE = 4;
-  }
+  @Since(4)
+  record Identify() implements PeerRequest<Life> {}
 
   record Life(long bootId) {}
 

@@ -10,7 +10,6 @@ import java.util.List;
  */
 public record Placement(long version, List<NodeIdentity> disks) {
   public static final int MOST_REGULAR = 3;
-  public static final int STAND_INS_SINCE = 5;
 
   public static <T> List<T> regular(List<T> disks) {
     return disks.size() <= MOST_REGULAR ? disks : disks.subList(0, MOST_REGULAR);

@@ -38,7 +38,7 @@ public record RegionSpec(
     @Nullable Address heir,
     @Since(value = 3, hint = true) @Nullable ChangeScope pending,
     @Since(value = 5, hint = true) long undropWindowNanos,
-    @Since(Successor.SINCE) @Nullable Succession succession) {
+    @Since(5) @Nullable Succession succession) {
   /** The manifest of a region whose rows the disks could not prove after an accepted loss. */
   public static final ObjectName REFUSED = new ObjectName(0, 0);
 
@@ -48,14 +48,12 @@ public record RegionSpec(
    * @param flushedBefore the entry of the owner's log before which that manifest holds everything
    * @param successors one after a move, and one for each child after a split
    */
-  @Since(Successor.SINCE)
+  @Since(5)
   public record Succession(long flushedBefore, List<Successor> successors) {}
 
   /** The route has no owner if the lease has ended. */
-  @Since(Successor.SINCE)
-  public record Successor(long lease, Route route, Placement placement) {
-    public static final int SINCE = 5;
-  }
+  @Since(5)
+  public record Successor(long lease, Route route, Placement placement) {}
 
   public RegionSpec(
       long regionId,

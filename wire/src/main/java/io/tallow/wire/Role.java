@@ -8,8 +8,6 @@ public enum Role {
   STORAGE,
   DISK,
   GATEWAY,
-  @Since(Role.ARBITER_SINCE)
+  @Since(5)
   ARBITER;
-
-  public static final int ARBITER_SINCE = 5;
 }

@@ -18,11 +18,9 @@ public record Segment(
     long firstEntry,
     long endEntry,
     List<NodeIdentity> replicas,
-    @Since(Segment.QUORUM_SINCE) int quorum,
-    @Since(Segment.WITHDRAWAL_SINCE) boolean withdrawn) {
+    @Since(5) int quorum,
+    @Since(5) boolean withdrawn) {
   public static final long OPEN = Long.MAX_VALUE;
-  public static final int QUORUM_SINCE = 5;
-  public static final int WITHDRAWAL_SINCE = 5;
 
   public Segment(
       long id,

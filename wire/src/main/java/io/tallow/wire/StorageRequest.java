@@ -66,7 +66,7 @@ public sealed interface StorageRequest<R> extends Request<R> {
   /**
    * Like {@link ApplyRegions}, for regions of which only the table's mark or version has changed.
    */
-  @Since(TableOrders.SINCE)
+  @Since(5)
   record ApplyTables(long lease, long index, List<TableOrders> tables)
       implements StorageRequest<Applied> {}
 
@@ -290,13 +290,13 @@ public sealed interface StorageRequest<R> extends Request<R> {
       long regionId, long epoch, long storedBytes, long unflushedBytes, @Nullable Long series) {}
 
   /** A released region's orders from its last owner, for when the leader sends none (S8). */
-  @Since(RegionSpec.Successor.SINCE)
+  @Since(5)
   record TakeOver(long lease, RegionSpec spec) implements StorageRequest<Applied> {}
 
   /** Asks an owner where a region goes, or went, after its release. */
-  @Since(RegionSpec.Successor.SINCE)
+  @Since(5)
   record FindSuccessor(long regionId) implements StorageRequest<NextRoutes> {}
 
-  @Since(RegionSpec.Successor.SINCE)
+  @Since(5)
   record NextRoutes(List<Route> routes) {}
 }

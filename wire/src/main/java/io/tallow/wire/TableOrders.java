@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A short form of the {@link RegionSpec}s of some of a table's regions. It names only regions whose
  * owner has confirmed everything else in their specs, so the owner can complete them (S2).
  */
-@Since(TableOrders.SINCE)
+@Since(5)
 public record TableOrders(
     List<Long> regionIds,
     TableRevision revision,

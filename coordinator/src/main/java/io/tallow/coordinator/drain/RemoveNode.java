@@ -48,9 +48,8 @@ public sealed interface RemoveNode extends Task {
   }
 
   /** Ends the drain if the node answers again, since a running node's may have nowhere to go. */
-  @Since(Watch.SINCE)
+  @Since(5)
   record Watch(String name) implements RemoveNode, First {
-    static final int SINCE = 5;
 
     @Override
     public Outcome<Task, Change> run(Context context) {
@@ -65,8 +64,7 @@ public sealed interface RemoveNode extends Task {
   }
 
   /** {@code undrains} is set if only this removal has drained the node. */
-  record Forget(String name, @Since(Watch.SINCE) boolean undrains)
-      implements RemoveNode, Reversible {
+  record Forget(String name, @Since(5) boolean undrains) implements RemoveNode, Reversible {
     @Override
     public Task rollback() {
       return new Drain.Rollback(undrains ? List.of(name) : List.of());

@@ -33,8 +33,6 @@ import java.util.stream.Stream;
  */
 sealed interface AlterDatabase extends Task {
 
-  int MARKS_SINCE = 4;
-
   record Plan(SchemaChange.AlterDatabase request) implements AlterDatabase, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
@@ -61,7 +59,7 @@ sealed interface AlterDatabase extends Task {
     }
   }
 
-  @Since(MARKS_SINCE)
+  @Since(4)
   record AwaitMarks(Database altered) implements AlterDatabase, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
@@ -74,7 +72,7 @@ sealed interface AlterDatabase extends Task {
     }
   }
 
-  @Since(MARKS_SINCE)
+  @Since(4)
   record Commit(Database altered) implements AlterDatabase, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
@@ -96,7 +94,7 @@ sealed interface AlterDatabase extends Task {
     }
   }
 
-  @Since(MARKS_SINCE)
+  @Since(4)
   record Publish(long databaseId) implements AlterDatabase, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
@@ -104,7 +102,7 @@ sealed interface AlterDatabase extends Task {
     }
   }
 
-  @Since(MARKS_SINCE)
+  @Since(4)
   record Rollback(long databaseId) implements AlterDatabase, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * ({@link BlockHold}) until the rows are stored (S19).
  */
 sealed interface ChangeTables extends Task {
-  int SINCE = 5;
 
   /** How long the requests that waited for a failover get, before their table changes. */
   Duration AFTER_FAILOVER = Duration.ofMillis(500);
@@ -38,7 +37,7 @@ sealed interface ChangeTables extends Task {
    * A block, the ids of the tables that it has marked, the regions that it has prepared, and its
    * corrections.
    */
-  @Since(SINCE)
+  @Since(5)
   record Job(
       SchemaChange.Block block,
       List<Long> marked,
@@ -66,7 +65,7 @@ sealed interface ChangeTables extends Task {
    *
    * @param draftId the table's id in the draft. It differs from {@code tableId} for a new table.
    */
-  @Since(SINCE)
+  @Since(5)
   record Prepared(long draftId, long tableId, long firstRegionId, int count) {
     boolean isOfNewTable() {
       return draftId != tableId;
@@ -77,7 +76,7 @@ sealed interface ChangeTables extends Task {
     }
   }
 
-  @Since(SINCE)
+  @Since(5)
   record Plan(SchemaChange.Block block) implements ChangeTables, First {
     @Override
     public boolean purges() {
@@ -106,8 +105,8 @@ sealed interface ChangeTables extends Task {
    *
    * @param heldSince the wall time at which the hold began, or null the first time
    */
-  @Since(SINCE)
-  record AwaitMarks(Job job, @Since(value = SINCE, hint = true) @Nullable Long heldSince)
+  @Since(5)
+  record AwaitMarks(Job job, @Since(value = 5, hint = true) @Nullable Long heldSince)
       implements ChangeTables, Reversible {
     AwaitMarks(Job job) {
       this(job, null);
@@ -187,7 +186,7 @@ sealed interface ChangeTables extends Task {
   }
 
   /** Only 0.5.0 begins this step, which holds too few of the block's tables. */
-  @Since(SINCE)
+  @Since(5)
   record CheckWrites(Job job) implements ChangeTables, Reversible {
     @Override
     public boolean interruptsService() {
@@ -209,7 +208,7 @@ sealed interface ChangeTables extends Task {
    * Waits for backups and for the hosts' time, while the tables serve. One entry then makes all the
    * new versions the only current ones: at once, or else after the checks under a hold.
    */
-  @Since(SINCE)
+  @Since(5)
   record Commit(Job job) implements ChangeTables, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
@@ -271,12 +270,12 @@ sealed interface ChangeTables extends Task {
   }
 
   /** Stores the block's rows in the held tables, and then lets requests in again. */
-  @Since(SINCE)
+  @Since(5)
   record StoreRows(
       List<TableRows> rows,
       List<CorrectRows.Job> corrections,
       List<Long> altered,
-      @Since(value = SINCE, hint = true) long count)
+      @Since(value = 5, hint = true) long count)
       implements ChangeTables, Final {
     @Override
     public boolean storesRows() {
@@ -339,11 +338,11 @@ sealed interface ChangeTables extends Task {
    * @param sealedRows how many of the block's rows came too late to be stored
    * @param count what the result keeps for the client
    */
-  @Since(SINCE)
+  @Since(5)
   record Publish(
       List<Long> tableIds,
-      @Since(value = SINCE, hint = true) long sealedRows,
-      @Since(value = SINCE, hint = true) long count)
+      @Since(value = 5, hint = true) long sealedRows,
+      @Since(value = 5, hint = true) long count)
       implements ChangeTables, Final {
     Publish(List<Long> tableIds) {
       this(tableIds, 0, 0);
@@ -370,12 +369,12 @@ sealed interface ChangeTables extends Task {
    * Takes the marks off, and only then waits for the owners to discard what they have staged. A
    * region that has not yet heard that its mark is gone merely goes on asking.
    */
-  @Since(SINCE)
+  @Since(5)
   record Rollback(
       List<Long> marked,
       List<Prepared> prepared,
       List<CorrectRows.Job> corrections,
-      @Since(value = SINCE, hint = true) boolean holdsTables)
+      @Since(value = 5, hint = true) boolean holdsTables)
       implements ChangeTables, Final {
     Rollback(List<Long> marked, List<Prepared> prepared, List<CorrectRows.Job> corrections) {
       this(marked, prepared, corrections, false);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the child's first
  * @param manifest the parent's last, which the child holds with all its objects
  */
-@Since(SplitNote.SINCE)
+@Since(4)
 public record SplitNote(
     long tableId,
     long truncations,
@@ -22,7 +22,6 @@ public record SplitNote(
     KeyRange range,
     long epoch,
     @Nullable ObjectName manifest) {
-  public static final int SINCE = 4;
 
   /** Later than any other object, so that it never counts as garbage. */
   public static final ObjectName NAME = new ObjectName(999_999_999_999_999_999L, 0);

@@ -29,7 +29,7 @@ public final class Committed {
       long sequence,
       ClusterState.Image cluster,
       Ledger.Image<Task> ledger,
-      @Since(PackedCatalog.SINCE) @Nullable PackedCatalog packed,
+      @Since(5) @Nullable PackedCatalog packed,
       @Since(value = 5, hint = true) long unconfirmedSince,
       @Since(value = 6, hint = true) @Nullable ClusterTime time) {
     public static Snapshot decode(byte[] bytes) {

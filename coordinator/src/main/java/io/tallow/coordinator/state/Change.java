@@ -8,14 +8,12 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.StatementTry;
 import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
-import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RecordedChange;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest;
-import io.tallow.wire.TableOrders;
 import io.tallow.wire.TableRevision;
 import io.tallow.wire.Token;
 import java.util.List;
@@ -42,10 +40,8 @@ public sealed interface Change {
   }
 
   /** Ids and indexes go on from here. Epochs, versions and column ids skip too, past lost ones. */
-  @Since(HistorySkipped.SINCE)
-  record HistorySkipped(long to) implements Change {
-    public static final int SINCE = 4;
-  }
+  @Since(4)
+  record HistorySkipped(long to) implements Change {}
 
   @Since(3)
   record StatementTried(StatementKeys.Key key, StatementTry attempt) implements Change {}
@@ -70,13 +66,13 @@ public sealed interface Change {
 
   record NodeDraining(String node, boolean draining) implements Change {}
 
-  @Since(Node.CELLS_SINCE)
+  @Since(3)
   record CellAssigned(String node, int cell) implements Change {}
 
   record NodeRemoved(String node) implements Change {}
 
   /** See {@link MissedCopies}. */
-  @Since(CoordinatorRequest.NoteMissedCopies.SINCE)
+  @Since(5)
   record CopiesMissed(List<String> disks) implements Change {}
 
   record LeaseGranted(long id, String node, long attempt, int mostRegions) implements Change {}
@@ -84,7 +80,7 @@ public sealed interface Change {
   record LeaseRevoked(long id) implements Change {}
 
   /** Gives a log the withdrawn segments that a lone coordinator's older folder did not know. */
-  @Since(Segment.WITHDRAWAL_SINCE)
+  @Since(5)
   record SegmentsSet(long lease, List<Segment> segments) implements Change {}
 
   /** Adds a failover to the history, or replaces the one of the same lease. */
@@ -196,15 +192,14 @@ public sealed interface Change {
   record RegionRemoved(long id) implements Change {}
 
   /** Orders the owner to release the region. {@code successor} is the lease that gets it, or 0. */
-  record RegionReleasing(long id, @Since(RegionSpec.Successor.SINCE) long successor)
-      implements Change {
+  record RegionReleasing(long id, @Since(5) long successor) implements Change {
     public RegionReleasing(long id) {
       this(id, 0);
     }
   }
 
   /** Orders the owner to release a region for good, and promises each child to a lease. */
-  @Since(RegionSpec.Successor.SINCE)
+  @Since(5)
   record RegionSplitting(long id, List<Long> children, List<Long> successors) implements Change {}
 
   /** Gives a region to a lease, under the next epoch. Its last owner has let go of it (S8). */
@@ -219,19 +214,19 @@ public sealed interface Change {
       implements Change {}
 
   /** It is forgotten when a manifest of that kind is committed. */
-  @Since(RewriteTry.SINCE)
+  @Since(4)
   record RewriteTried(long regionId, boolean isFlush, RewriteTry latest) implements Change {}
 
   record RegionConfirmed(StorageRequest.RegionStatus status) implements Change {}
 
   /** Gives regions their present orders anew, since they have not confirmed their table's. */
-  @Since(TableOrders.SINCE)
+  @Since(5)
   record RegionsReordered(List<Long> ids) implements Change {}
 
   /**
    * Each region has confirmed the table's mark and version, or has later orders of its own (S7).
    */
-  @Since(TableOrders.SINCE)
+  @Since(5)
   record TableConfirmed(long id) implements Change {}
 
   record ClosureConfirmed(long lease, long regionId) implements Change {}

@@ -20,7 +20,7 @@ public final class LockTable {
    *
    * @param procedures those that it has submitted under them, and that may still run
    */
-  @Since(SessionLock.SINCE)
+  @Since(5)
   public record Holding(LockHolder holder, List<Long> procedures) {}
 
   private final Map<Long, Holding> byId = new TreeMap<>();

@@ -19,8 +19,7 @@ public record Node(
     long lease,
     long attempt,
     int mostRegions,
-    @Since(Node.CELLS_SINCE) int cell) {
-  public static final int CELLS_SINCE = 3;
+    @Since(3) int cell) {
 
   public String name() {
     return identity.name();

@@ -12,7 +12,7 @@ import java.util.stream.Gatherers;
  * A snapshot's tables and regions, which are nearly all of a large one. They are encoded as
  * messages are, which is several times quicker to read, and in parts that can be read side by side.
  */
-@Since(PackedCatalog.SINCE)
+@Since(5)
 public record PackedCatalog(List<byte[]> parts) {
   public static final int SINCE = 5;
 

@@ -1,7 +1,6 @@
 package io.tallow.coordinator.state;
 
 import io.tallow.model.version.Since;
-import io.tallow.wire.TableOrders;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * for new orders to each of the table's regions.
  */
 public final class PendingTables {
-  @Since(TableOrders.SINCE)
+  @Since(5)
   public record Pending(long tableId, long orderedAt) {}
 
   private final Map<Long, Pending> byTable = new LinkedHashMap<>();

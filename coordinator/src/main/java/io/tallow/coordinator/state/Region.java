@@ -24,8 +24,8 @@ public record Region(
     Tenure tenure,
     Contents contents,
     @Since(3) @Nullable String home,
-    @Since(RewriteTry.SINCE) @Nullable RewriteTry flush,
-    @Since(RewriteTry.SINCE) @Nullable RewriteTry compaction,
+    @Since(4) @Nullable RewriteTry flush,
+    @Since(4) @Nullable RewriteTry compaction,
     @Since(4) long ancestor,
     @Since(4) @Nullable Lack lack) {
 

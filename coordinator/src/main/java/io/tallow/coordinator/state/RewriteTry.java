@@ -8,6 +8,4 @@ package io.tallow.coordinator.state;
  * @param losses how many owners in a row were lost during that work
  * @param heldUntilMillis by the wall clock of the leader that noted it
  */
-public record RewriteTry(long lease, boolean begun, int losses, long heldUntilMillis) {
-  public static final int SINCE = 4;
-}
+public record RewriteTry(long lease, boolean begun, int losses, long heldUntilMillis) {}

@@ -1,7 +1,6 @@
 package io.tallow.coordinator.state;
 
 import io.tallow.model.version.Since;
-import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Segment;
 
 /**
@@ -16,7 +15,7 @@ public record Span(
     long epoch,
     long firstEntry,
     long endEntry,
-    @Since(RegionSpec.Successor.SINCE) long ancestor,
+    @Since(5) long ancestor,
     @Since(value = 5, hint = true) boolean mayBeFlushed) {
   public Span trimmedBefore(long entry) {
     return new Span(lease, epoch, Math.max(firstEntry, entry), endEntry, ancestor, mayBeFlushed);

@@ -25,9 +25,9 @@ public record Tenure(
     long confirmedAt,
     @Nullable Long releasedAt,
     long heir,
-    @Since(Change.HistorySkipped.SINCE) long skippedEpochs,
-    @Since(RegionSpec.Successor.SINCE) long successor,
-    @Since(RegionSpec.Successor.SINCE) @Nullable List<Long> children) {
+    @Since(4) long skippedEpochs,
+    @Since(5) long successor,
+    @Since(5) @Nullable List<Long> children) {
   /**
    * The lease of a hidden region while a split or a restore fills its folder, or it is kept for
    * UNDROP.

@@ -56,7 +56,7 @@ public record ScanPlan(
       int firstTagId,
       List<Integer> tagIds,
       @Since(4) boolean hasLostTags,
-      @Since(Rollup.SINCE) Rollup.@Nullable Contents rollup,
+      @Since(5) Rollup.@Nullable Contents rollup,
       @Since(value = 5, hint = true) boolean withHiddenRows,
       @Since(value = 5, hint = true) boolean withOwedRows) {
     public Table(int timeColumnId, int firstTagId, List<Integer> tagIds, boolean hasLostTags) {

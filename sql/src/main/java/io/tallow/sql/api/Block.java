@@ -40,8 +40,6 @@ import org.jspecify.annotations.Nullable;
  * block has made or emptied go to a staged table, and can be any number.
  */
 public final class Block {
-  /** The cluster version from which changes wait for a commit. */
-  public static final int SINCE = 5;
 
   private static final int MOST_DEFINITIONS = 1000;
   private static final long MOST_ROW_BYTES = 4 << 20;

@@ -20,7 +20,7 @@ class ScanTurnsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "true, 35, true, 0.1, 13",
+    "true, 35, true, 0.3, 9",
     "true, 35, true, 0.8, 39",
     "true, 35, true, 0, 0",
     "true, 35, false, 0.5, 0",

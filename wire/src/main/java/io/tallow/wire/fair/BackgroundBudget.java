@@ -25,9 +25,10 @@ public final class BackgroundBudget {
   private static final double LEAST_USE = 0.05;
 
   private final Loop loop;
-  private final CoreGauge ofLoop;
-  private final CoreGauge ofWorkers;
+  private final CoreGauge gauge;
   private final Map<Background, Long> wantsTimeUntil = new EnumMap<>(Background.class);
+  private double otherLoad;
+  private long otherLoadAt;
 
   // Workers ask about the turns of large scans, and get the share that the last live request found.
   private volatile boolean hasLargeScan;
@@ -36,13 +37,13 @@ public final class BackgroundBudget {
 
   public BackgroundBudget(Loop loop) {
     this.loop = loop;
-    ofLoop = new CoreGauge(loop, loop::coreTimes, PERIOD);
-    ofWorkers = new CoreGauge(loop, loop::workerTimes, PERIOD);
+    gauge = new CoreGauge(loop, PERIOD);
+    otherLoadAt = loop.nanoTime() - PERIOD.toNanos();
   }
 
   /** Whether the host is below its peak. */
   public boolean hasIdleCores() {
-    return ofLoop.crowding() < 1;
+    return gauge.crowding() < 1;
   }
 
   /** Notes that a kind wants time, and gives the share of the time in which it may work. */
@@ -96,13 +97,18 @@ public final class BackgroundBudget {
   }
 
   /**
-   * A large scan's own workers make the loop wait. But there is one of them for each core, so they
-   * wait only if something else wants the cores.
+   * A large scan's own workers make the loop wait. So it answers only for the crowding that the
+   * other load would cause alone, which is that of a queue: about 1 if it takes 70% of the cores.
    */
   private double crowding(Background kind) {
-    return kind == Background.LARGE_SCAN
-        ? Math.min(ofLoop.crowding(), ofWorkers.crowding())
-        : ofLoop.crowding();
+    if (kind != Background.LARGE_SCAN) {
+      return gauge.crowding();
+    }
+    if (loop.nanoTime() - otherLoadAt >= PERIOD.toNanos()) {
+      otherLoad = loop.loadBesideWorkers();
+      otherLoadAt = loop.nanoTime();
+    }
+    return Math.min(gauge.crowding(), Math.pow(otherLoad, 2) / (1 - Math.pow(otherLoad, 2)));
   }
 
   private double portion(Background kind) {
@@ -116,7 +122,7 @@ public final class BackgroundBudget {
     // A compaction keeps a core busy, which eighty nodes on one host must not all do. So each gets
     // a part of what it spends on requests, and the sum is the same however many there are.
     boolean compacts = kind == Background.COMPACTION || kind == Background.EXPIRY;
-    double size = compacts ? Math.clamp(ofLoop.use(), LEAST_USE, 1) : 1;
+    double size = compacts ? Math.clamp(gauge.use(), LEAST_USE, 1) : 1;
     return size * kind.priority / priorities;
   }
 }

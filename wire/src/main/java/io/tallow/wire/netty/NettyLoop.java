@@ -40,6 +40,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   final LoopBuffers buffers;
   private final RandomGenerator random = new SplittableRandom();
 
+  private final OtherLoad otherLoad = new OtherLoad(Pools.WORKER_TIME);
   final Timers timers = new Timers();
   private final ArrayDeque<Runnable> afterPoll = new ArrayDeque<>();
   private final boolean mayBlock;
@@ -143,8 +144,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
-  public CoreTimes workerTimes() {
-    return Pools.WORKER_TIMES.total();
+  public double loadBesideWorkers() {
+    return otherLoad.sinceLastCall();
   }
 
   @Override

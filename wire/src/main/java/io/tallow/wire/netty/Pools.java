@@ -15,12 +15,12 @@ import java.util.concurrent.ThreadPoolExecutor;
 final class Pools {
   private static final int IDLE_SECONDS = 60;
 
-  static final LinuxCoreTimes WORKER_TIMES = new LinuxCoreTimes();
+  static final PoolTime WORKER_TIME = new PoolTime();
 
   /** One tenant gets a thread a core. The others need not wait for its turns to end. */
   static final Executor WORKERS =
       queueing(
-          WORKER_TIMES.counting(named("worker")), 2 * Runtime.getRuntime().availableProcessors());
+          WORKER_TIME.counting(named("worker")), 2 * Runtime.getRuntime().availableProcessors());
 
   private static final Executor OVERFLOW = queueing(named("blocking-overflow"), 8);
 

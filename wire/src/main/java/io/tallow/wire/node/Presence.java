@@ -36,7 +36,7 @@ public final class Presence {
     this.loop = loop;
     this.coordinator = coordinator;
     this.state = state;
-    gauge = new CoreGauge(loop, loop::coreTimes, CHECK_PERIOD);
+    gauge = new CoreGauge(loop, CHECK_PERIOD);
   }
 
   /** Registers a disk node or a gateway. A storage node acquires a lease instead. */

@@ -11,11 +11,6 @@ public record CoreTimes(long ranNanos, long waitedNanos, long usedNanos) {
   /** What a system gives that does not keep these times. */
   public static final CoreTimes UNKNOWN = new CoreTimes(0, 0, 0);
 
-  public CoreTimes plus(CoreTimes more) {
-    return new CoreTimes(
-        ranNanos + more.ranNanos, waitedNanos + more.waitedNanos, usedNanos + more.usedNanos);
-  }
-
   public CoreTimes since(CoreTimes earlier) {
     return new CoreTimes(
         ranNanos - earlier.ranNanos,

@@ -47,9 +47,12 @@ public interface Loop extends Executor {
     return CoreTimes.UNKNOWN;
   }
 
-  /** The same for all {@link #workers} together, without the process's time. */
-  default CoreTimes workerTimes() {
-    return CoreTimes.UNKNOWN;
+  /**
+   * The share of the cores that anything but its {@link #workers} has used since the last call, or
+   * 0 if that is not known. Call it on the loop, and only a few times a second.
+   */
+  default double loadBesideWorkers() {
+    return 0;
   }
 
   /** Returns threads, about two per core, for heavy work that does not block. */

@@ -54,6 +54,10 @@ public final class Cores {
     awaitNextFinish();
   }
 
+  double lostShare() {
+    return 1 - available / count;
+  }
+
   /** The processor time that all threads have had so far. */
   public long usedNanos() {
     catchUp();

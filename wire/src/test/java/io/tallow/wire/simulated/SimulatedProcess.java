@@ -45,6 +45,8 @@ final class SimulatedProcess implements Loop, Network {
   private Handler handler;
   private boolean paused;
   private boolean ended;
+  private long othersNanos;
+  private long othersReadAt;
 
   SimulatedProcess(Machine machine) {
     this(machine, new Stamp());
@@ -169,10 +171,16 @@ final class SimulatedProcess implements Loop, Network {
   }
 
   @Override
-  public CoreTimes workerTimes() {
-    return workers == null
-        ? CoreTimes.UNKNOWN
-        : new CoreTimes(workers.ranNanos, workers.waitedNanos, 0);
+  public double loadBesideWorkers() {
+    if (workers == null) {
+      return 0;
+    }
+    Cores cores = machine.cores;
+    long others = (cores.usedNanos() - workers.ranNanos) / cores.count();
+    double share = (others - othersNanos) / (world.nanoTime() - othersReadAt + 1.0);
+    othersNanos = others;
+    othersReadAt = world.nanoTime();
+    return Math.clamp(share + cores.lostShare(), 0, 1);
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.tallow.gateway.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.Done;
+import io.tallow.wire.PeerRequest;
 import io.tallow.gateway.SimulatedGateway;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
@@ -278,7 +280,7 @@ class StatementsTest {
             scans.add(answer.apply(scan));
             return scans.getLast();
           }
-          return completedFuture(new StorageRequest.Written(List.of()));
+          return completedFuture(request instanceof PeerRequest.Ping ? Done.DONE : new StorageRequest.Written(List.of()));
         });
   }
 

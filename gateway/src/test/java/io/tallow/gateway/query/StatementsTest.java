@@ -3,8 +3,6 @@ package io.tallow.gateway.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.wire.Done;
-import io.tallow.wire.PeerRequest;
 import io.tallow.gateway.SimulatedGateway;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
@@ -18,6 +16,8 @@ import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
+import io.tallow.wire.Done;
+import io.tallow.wire.PeerRequest;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scan;
@@ -280,7 +280,10 @@ class StatementsTest {
             scans.add(answer.apply(scan));
             return scans.getLast();
           }
-          return completedFuture(request instanceof PeerRequest.Ping ? Done.DONE : new StorageRequest.Written(List.of()));
+          return completedFuture(
+              request instanceof PeerRequest.Ping
+                  ? Done.DONE
+                  : new StorageRequest.Written(List.of()));
         });
   }
 

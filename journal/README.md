@@ -15,9 +15,12 @@ The stories of single bugs are in [bugs/](bugs).
 - [Restarting a coordinator while another is away](restarting-without-the-third.md)
 - [A fourth voter](the-arbiter.md)
 - [Taking the arbiter's vote away](taking-the-arbiters-vote-away.md)
-- [Two releases in one cluster](two-releases-in-one-cluster.md)
+- [Two releases in one cluster](two-releases-in-one-cluster.md) ([partly superseded](rolling-only-from-one-release.md))
 - [Elections with four voters](elections-with-four-voters.md)
 - [A move or a split that the coordinators abandon](moves-without-a-leader.md)
+- [Elections in the simulator](elections-in-the-simulator.md)
+- [Rolling only from one release](rolling-only-from-one-release.md)
+- [Voters that are far apart](voters-far-apart.md)
 
 ## Schema changes
 
@@ -32,6 +35,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [A dropped table is parked](undrop.md)
 - [Defaults are read from behind their fields](defaults-behind-their-fields.md)
 - [Connections' locks, and the history of changes](connections-locks.md)
+- [Tables follow a raise of their database's TTL](a-databases-ttl.md)
+- [Checking a block under its hold](checking-a-block-under-its-hold.md)
 
 ## Logs, disks and backups
 
@@ -44,12 +49,13 @@ The stories of single bugs are in [bugs/](bugs).
 - [A rack is a large host](a-rack-is-a-large-host.md)
 - [Upkeep for years of data](upkeep-for-years-of-data.md)
 - [Incremental backups share one folder](backups-share-a-folder.md)
-- [A backup catches up with the catalog](backups-that-catch-up.md)
+- [A backup catches up with the catalog](backups-that-catch-up.md) ([superseded from cluster version 6 on](backups-of-one-checkpoint.md))
 - [Room for logs](room-for-logs.md)
 - [Withdrawing entries that full disks refuse](withdrawing-entries.md)
 - [Repair by urgency](repair-by-urgency.md)
 - [What the tests of a second failure catch](second-failures-under-test.md)
 - [Dividing a cell without moving its copies](dividing-a-cell.md)
+- [Accepting a loss: fence first, and refuse what cannot be proved](accepting-a-loss.md)
 
 ## Failover and health
 
@@ -66,6 +72,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Cures that add no load](cures-that-add-no-load.md)
 - [Resending across a split](resending-across-a-split.md)
 - [Heirs that fit, and killed hosts](heirs-that-fit.md)
+- [Coordinators carry no rows](coordinators-carry-no-rows.md)
 
 ## Overload and recovery
 
@@ -77,16 +84,17 @@ The stories of single bugs are in [bugs/](bugs).
 - [Two outages that needed no overload](outages-without-overload.md)
 - [Recovering on full cores](recovering-on-full-cores.md)
 - [What keeps peak runs from calm](what-keeps-peak-runs-from-calm.md)
-- [Background work and the door after an outage](chores-and-the-door-after-an-outage.md)
+- [Background work and the door after an outage](chores-and-the-door-after-an-outage.md) ([its pacing is superseded](one-budget-for-background-work.md))
 - [Cold hosts under load](cold-hosts.md)
 - [A cold gateway that did not answer](a-cold-gateway.md)
 - [A lean start](a-lean-start.md)
 - [What a cold node costs](what-a-cold-node-costs.md)
 - [Calming down on busy cores](calming-down-on-busy-cores.md)
-- [Compactions at a cold start](compactions-at-a-cold-start.md)
+- [Compactions at a cold start](compactions-at-a-cold-start.md) ([its pacing is superseded](one-budget-for-background-work.md))
 - [Blackouts with an hour stored](blackouts-with-an-hour-stored.md)
 - [Small pages for a cluster's nodes](small-pages.md)
 - [The luck in simulated peak runs](the-luck-in-peak-runs.md)
+- [One budget for background work](one-budget-for-background-work.md)
 
 ## The request path
 
@@ -110,7 +118,11 @@ The stories of single bugs are in [bugs/](bugs).
 - [Shortening the burst](shortening-the-burst.md)
 - [Cheaper loads over PostgreSQL](cheaper-loads-over-postgresql.md)
 - [A shorter path for scans](a-shorter-path-for-scans.md)
-- [Large scans on spare cores](large-scans-on-spare-cores.md)
+- [Large scans on spare cores](large-scans-on-spare-cores.md) ([its pacing is superseded](one-budget-for-background-work.md))
+- [A hang-up that a proxy hides](a-hidden-hang-up.md)
+- [A string that may be cut](a-string-that-may-be-cut.md)
+- [Stale markers](stale-markers.md)
+- [Two meanings of the same bytes](two-meanings-of-the-same-bytes.md)
 
 ## The storage engine
 
@@ -122,7 +134,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Per-minute aggregates against raw scans](minute-summaries.md)
 - [Summaries that outlive their node](stored-minutes.md)
 - [Skipping stripes, and what TSBS found](skipping-and-tsbs.md)
-- [Old rows, after a TTL is raised or a backup outlives it](old-rows-and-ttl.md)
+- [Old rows, after a TTL is raised or a backup outlives it](old-rows-and-ttl.md) ([partly superseded](one-stored-time.md))
 - [Deletes and updates](deletes-and-updates.md)
 - [Splitting a region](splitting-regions.md)
 - [Where a storage node's memory goes](memory-of-a-storage-node.md)
@@ -148,12 +160,17 @@ The stories of single bugs are in [bugs/](bugs).
 - [Sorting more rows than a gateway holds](sorting-in-parts.md)
 - [PostgreSQL's types in expressions](postgres-types.md)
 - [Checking SQL against PostgreSQL, and what its clients needed](postgres-clients.md)
-- [A microsecond names its row](microseconds-name-their-rows.md)
+- [A microsecond names its row](microseconds-name-their-rows.md) ([partly superseded](times-compare-by-the-microsecond.md))
 - [The catalog is tables, and its types are labels](catalog-as-tables.md)
 - [Exact percentiles in two scans](percentiles-in-two-scans.md)
 - [Spilling to disk](spilling-to-disk.md)
 - [Random numbers in a planner that copies expressions](random-numbers.md)
 - [A whole tenant within three plain passes](whole-tenants-within-three-passes.md)
+- [A short list of shapes](a-short-list-of-shapes.md)
+- [Correcting a snapshot](correcting-a-snapshot.md)
+- [Meaning is fixed before any rewrite](meaning-before-rewrites.md)
+- [No test of a time picks samples](no-test-of-time-picks-samples.md) ([superseded](a-short-list-of-shapes.md))
+- [Times compare by the microsecond](times-compare-by-the-microsecond.md)
 
 ## Scale
 
@@ -180,6 +197,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [A key that only reads metrics](a-key-for-metrics.md)
 - [Following the manual on three hosts](first-deployment.md)
 - [Thresholds that the manual leaves out](thresholds-and-the-manual.md)
+- [A title that names no zone](a-title-that-names-no-zone.md)
 
 ## Testing and measuring
 
@@ -197,3 +215,6 @@ The stories of single bugs are in [bugs/](bugs).
 - [Figures of the fourth release](figures-of-the-fourth-release.md)
 - [Figures of the fifth release](figures-of-the-fifth-release.md)
 - [Timing the reference load with an hour stored](timing-an-hour.md)
+- [Statements that overlap](overlaps.md)
+- [Three generic checks](three-generic-checks.md)
+- [What the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md)

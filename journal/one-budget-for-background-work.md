@@ -33,7 +33,8 @@ These are `PeakTest`'s seconds until calm on new seeds: the mean and the worst. 
 | Runs that failed | 690 | 2 | 2 |
 | Other runs over 60 s | 690 | 9 | 11 |
 
-In the first set 7 runs took over 60 s, against 2 before, which we took for a worse tail. In the second it was 4 against 7. Recovery was not timed on real processes.
+In the first set 7 runs took over 60 s, against 2 before, which we took for a worse tail. In the second it was 4 against 7.
+A later build had both budgets and other changes besides. On seeds 7200000 to 7200179 it took 17.2 s against the 18.1 of 0.5.1, and failed once against never. Recovery was not timed on real processes.
 
 ## What a large scan takes for load
 

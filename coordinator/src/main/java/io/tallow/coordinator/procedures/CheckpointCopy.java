@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.model.Backoff;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.placement.OwnerChooser;
@@ -48,8 +49,12 @@ final class CheckpointCopy {
   private static final int MOST_A_SLICE = 4096;
   private static final int OBJECTS_A_REQUEST = 8;
 
-  /** A read also fails while disk nodes restart, which is no reason to begin again. */
-  private static final Duration PATIENCE_WITH_LOSS = Duration.ofSeconds(5);
+  /**
+   * A read also fails while disk nodes restart, which is no reason to begin again. And if an object
+   * is lost for good, each new checkpoint only leaves more files behind.
+   */
+  private static final Backoff PATIENCE_WITH_LOSS =
+      Backoff.doubling(Duration.ofSeconds(5), Duration.ofMinutes(10));
 
   /** The one step of such a backup. Only the leader's memory has its progress. */
   @Since(6)
@@ -83,6 +88,7 @@ final class CheckpointCopy {
   private final Backup.Job job;
   private final Set<File> copied = new HashSet<>();
   private @Nullable Attempt present;
+  private int attempts;
 
   CheckpointCopy(Context context, Ledger<Task> ledger, Backup.Job job) {
     this.context = context;
@@ -139,6 +145,7 @@ final class CheckpointCopy {
   private Outcome<Task, Change> take() {
     return doubt()
         .orElseGet(() -> {
+          attempts++;
           present = new Attempt(new Checkpoint(context, ledger, job));
           return context.next(new Copy(job), new Change.CheckpointTaken());
         });
@@ -170,7 +177,7 @@ final class CheckpointCopy {
     if (attempt.missingSince == null) {
       attempt.missingSince = now;
     } else if (attempt.equals(present)
-        && now - attempt.missingSince > PATIENCE_WITH_LOSS.toNanos()) {
+        && now - attempt.missingSince > PATIENCE_WITH_LOSS.after(attempts).toNanos()) {
       present = null;
     }
   }

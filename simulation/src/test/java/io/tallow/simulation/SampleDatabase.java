@@ -115,6 +115,17 @@ final class SampleDatabase {
     }
   }
 
+  private SampleDatabase(SampleDatabase source, String name) {
+    world = source.world;
+    made = source.made;
+    this.name = name;
+  }
+
+  /** The database that a restore of this one has made. */
+  SampleDatabase restoredAs(String copy) {
+    return new SampleDatabase(this, copy);
+  }
+
   /** Sends a statement under one key until its answer is final. */
   CompletableFuture<Answer> send(TextClient client, String statement) {
     Instant now = Instant.EPOCH.plusNanos(made);

@@ -120,7 +120,7 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
 
   /** {@code toCopy} are those of its objects that lie on the disk nodes. */
   @Since(6)
-  record Rebuilt(Exported contents, List<ObjectName> toCopy) {}
+  record Rebuilt(Exported contents, List<ObjectName> toCopy, Largest ofOthers) {}
 
   /** Copies those objects that a backup's folder lacks. It fails as {@link Rebuild} does. */
   @Since(6)
@@ -131,7 +131,11 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
       long regionId,
       Placement placement,
       List<ObjectName> objects)
-      implements RegionRequest<Done> {}
+      implements RegionRequest<Largest> {}
+
+  /** The size of the largest among some objects. */
+  @Since(6)
+  record Largest(int bytes) {}
 
   /**
    * Has a correction of the region's present rows staged. A repeat joins the work of the first
@@ -176,7 +180,17 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
   /** The time is {@code Long.MAX_VALUE} if they hold no row. */
   record Oldest(long time) {}
 
-  /** Copies one object of a backed-up region into a region that has no owner yet. */
-  record Import(String folder, long sourceId, ObjectName object, long regionId, Placement placement)
+  /**
+   * Copies one object of a backed-up region into a region that has no owner yet.
+   *
+   * @param mostBytes its size at most, or 0 if the backup does not say
+   */
+  record Import(
+      String folder,
+      long sourceId,
+      ObjectName object,
+      long regionId,
+      Placement placement,
+      @Since(value = 6, hint = true) int mostBytes)
       implements RegionRequest<Done> {}
 }

@@ -11,6 +11,7 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.Since;
 import io.tallow.wire.Codec;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
@@ -87,10 +88,18 @@ record BackupIndex(BackupFolder folder) {
 
   record Member(Database database, int tables) {}
 
-  /** One region's copy, with the id that it is filed under. */
-  record Part(long regionId, KeyRange range, RegionRequest.Exported contents) {
+  /**
+   * One region's copy, with the id that it is filed under.
+   *
+   * @param largestObject in bytes, or 0 if unknown. A restore then fits many small ones in memory.
+   */
+  record Part(
+      long regionId,
+      KeyRange range,
+      RegionRequest.Exported contents,
+      @Since(value = 6, hint = true) int largestObject) {
     static Part of(Region region, RegionRequest.Export request, RegionRequest.Exported contents) {
-      return new Part(request.filedUnder(), region.range(), contents);
+      return new Part(request.filedUnder(), region.range(), contents, 0);
     }
 
     boolean overlaps(List<Part> others) {

@@ -1,13 +1,17 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.model.Backoff;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.procedures.BackupIndex.Part;
 import io.tallow.coordinator.procedures.Checkpoint.Source;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
+import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
@@ -18,11 +22,8 @@ import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.runtime.Environment;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -74,7 +75,7 @@ final class CheckpointCopy {
     final Checkpoint checkpoint;
     final Map<Long, Source> toRebuild = new LinkedHashMap<>();
     final Set<Chunk> toCopy = new LinkedHashSet<>();
-    final Map<Long, List<Part>> partsByTable = new HashMap<>();
+    final Map<Long, RegionRequest.Rebuilt> rebuiltById = new HashMap<>();
     @Nullable Long missingSince;
 
     Attempt(Checkpoint checkpoint) {
@@ -86,7 +87,10 @@ final class CheckpointCopy {
   private final Context context;
   private final Ledger<Task> ledger;
   private final Backup.Job job;
-  private final Set<File> copied = new HashSet<>();
+
+  /** With a size that each does not exceed. */
+  private final Map<File, Integer> copied = new HashMap<>();
+
   private @Nullable Attempt present;
   private int attempts;
 
@@ -200,12 +204,9 @@ final class CheckpointCopy {
           if (attempt.toRebuild.remove(source.region().id()) == null) {
             return;
           }
-          attempt
-              .partsByTable
-              .computeIfAbsent(source.region().tableId(), _ -> new ArrayList<>())
-              .add(new Part(source.filedUnder(), source.region().range(), rebuilt.contents()));
+          attempt.rebuiltById.put(source.region().id(), rebuilt);
           rebuilt.toCopy().stream()
-              .filter(name -> !copied.contains(new File(source.filedUnder(), name)))
+              .filter(name -> !copied.containsKey(new File(source.filedUnder(), name)))
               .gather(Gatherers.windowFixed(OBJECTS_A_REQUEST))
               .forEach(names -> attempt.toCopy.add(new Chunk(source, names)));
         });
@@ -222,9 +223,10 @@ final class CheckpointCopy {
             attempt.checkpoint.placementOf(source),
             objects.names);
     return ask(io, source, request)
-        .thenRun(() -> {
+        .thenAccept(largest -> {
           attempt.toCopy.remove(objects);
-          objects.names.forEach(name -> copied.add(new File(source.filedUnder(), name)));
+          objects.names.forEach(
+              name -> copied.put(new File(source.filedUnder(), name), largest.bytes()));
         });
   }
 
@@ -244,11 +246,12 @@ final class CheckpointCopy {
 
   private Outcome<Task, Change> complete(Attempt attempt) {
     Checkpoint checkpoint = attempt.checkpoint;
-    Function<Long, List<Part>> parts =
-        tableId ->
-            attempt.partsByTable.getOrDefault(tableId, List.of()).stream()
-                .sorted(Comparator.comparingLong(part -> part.range().first()))
-                .toList();
+    Map<Long, List<Part>> parts =
+        checkpoint.sources().stream()
+            .collect(
+                groupingBy(
+                    source -> source.region().tableId(),
+                    mapping(source -> partOf(attempt, source), toList())));
     FolderCalls calls = context.folders();
     return calls.call(
         job.folder(),
@@ -258,12 +261,21 @@ final class CheckpointCopy {
                 context.config().clusterId(),
                 TimeUnit.NANOSECONDS.toMillis(checkpoint.wallNanos()),
                 checkpoint.schemas(),
-                id -> completedFuture(parts.apply(id)),
+                id -> completedFuture(parts.getOrDefault(id, List.of())),
                 checkpoint.tokens()),
         header ->
             calls.call(
                 job.folder(),
                 index -> index.complete(job, header),
                 _ -> context.next(new Backup.Prune(job, null))));
+  }
+
+  private Part partOf(Attempt attempt, Source source) {
+    RegionRequest.Rebuilt rebuilt = requireNonNull(attempt.rebuiltById.get(source.region().id()));
+    int largest =
+        rebuilt.toCopy().stream()
+            .mapToInt(name -> requireNonNull(copied.get(new File(source.filedUnder(), name))))
+            .reduce(rebuilt.ofOthers().bytes(), Math::max);
+    return new Part(source.filedUnder(), source.region().range(), rebuilt.contents(), largest);
   }
 }

@@ -44,7 +44,12 @@ record RestoredRegions(Context context, Restore.Copy step) {
       for (ObjectName object : each.part.contents().objects()) {
         var request =
             new RegionRequest.Import(
-                folder, each.part.regionId(), object, each.region.id(), placement);
+                folder,
+                each.part.regionId(),
+                object,
+                each.region.id(),
+                placement,
+                each.part.largestObject());
         imports.add(context.folders().copy(worker, request));
       }
     }

@@ -64,7 +64,7 @@ public final class BackupCopies {
     return checkpoints.rebuild(request);
   }
 
-  public CompletableFuture<Done> export(RegionRequest.ExportObjects request) {
+  public CompletableFuture<RegionRequest.Largest> export(RegionRequest.ExportObjects request) {
     return checkpoints.export(request);
   }
 
@@ -88,6 +88,7 @@ public final class BackupCopies {
         () ->
             memory.fromFolder(
                 copy.folder(),
+                copy.mostBytes(),
                 parcel ->
                     new BackupFolder(services.loop(), copy.folder())
                         .read(BackupFolder.objectFile(copy.sourceId(), copy.object()), parcel),
@@ -136,6 +137,7 @@ public final class BackupCopies {
     return memory
         .fromFolder(
             folder,
+            0,
             parcel -> new BackupFolder(services.loop(), folder).read(file, parcel),
             bytes -> {
               contents.complete(bytes);

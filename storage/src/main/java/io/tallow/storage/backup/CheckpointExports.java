@@ -8,6 +8,8 @@ import io.tallow.storage.region.CheckpointedRegion;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
+import io.tallow.wire.RegionRequest.Largest;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -15,11 +17,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A storage node's part in the backup of a checkpoint. */
 final class CheckpointExports {
   /** Each holds up to a memtable. They are counted by folder, so one that hangs stops no other. */
-  private static final int REBUILDS_A_FOLDER = 8;
+  private static final int REBUILDS_A_FOLDER = 16;
+
+  private static final Duration CHECK_LASTS = Duration.ofMillis(500);
+
+  private record Check(String backupId, long at, CompletableFuture<Done> result) {}
 
   private record Rebuild(String backupId, long stamp, long regionId) {}
 
@@ -33,7 +40,9 @@ final class CheckpointExports {
   private final CopyMemory memory;
   private final Map<String, Turns> turns = new HashMap<>();
   private final Map<Rebuild, CompletableFuture<RegionRequest.Rebuilt>> rebuilds = new HashMap<>();
-  private final Map<RegionRequest.ExportObjects, CompletableFuture<Done>> exports = new HashMap<>();
+  private final Map<RegionRequest.ExportObjects, CompletableFuture<Largest>> exports =
+      new HashMap<>();
+  private @Nullable Check lastCheck;
 
   CheckpointExports(Services services, CopyMemory memory) {
     this.services = services;
@@ -58,7 +67,7 @@ final class CheckpointExports {
     CompletableFuture<Done> stored =
         flushed.made().isEmpty()
             ? completedFuture(Done.DONE)
-            : folder.checkClaim(request.backupId());
+            : checkClaim(folder, request.backupId());
     for (var object : flushed.made().entrySet()) {
       String file = BackupFolder.objectFile(request.filedUnder(), object.getKey());
       stored =
@@ -72,37 +81,63 @@ final class CheckpointExports {
         flushed.contents().objects().stream()
             .filter(name -> !flushed.made().containsKey(name))
             .toList();
-    return stored.thenApply(_ -> new RegionRequest.Rebuilt(flushed.contents(), older));
+    var largest =
+        new Largest(
+            flushed.made().values().stream().mapToInt(bytes -> bytes.length).max().orElse(0));
+    return stored.thenApply(_ -> new RegionRequest.Rebuilt(flushed.contents(), older, largest));
   }
 
-  CompletableFuture<Done> export(RegionRequest.ExportObjects request) {
+  CompletableFuture<Largest> export(RegionRequest.ExportObjects request) {
     var folder = new BackupFolder(services.loop(), request.folder());
     return BackupCopies.join(
         exports,
         request,
         () -> {
-          CompletableFuture<Done> copied = folder.checkClaim(request.backupId());
+          CompletableFuture<Integer> largest =
+              checkClaim(folder, request.backupId()).thenApply(_ -> 0);
           for (ObjectName name : request.objects()) {
-            copied = copied.thenCompose(_ -> copy(request, name, folder));
+            largest =
+                largest.thenCompose(
+                    most -> copy(request, name, folder).thenApply(bytes -> Math.max(most, bytes)));
           }
-          return copied;
+          return largest.thenApply(Largest::new);
         });
   }
 
-  /** Media decay without a sign, so each backup reads every file that it shares. */
-  private CompletableFuture<Done> copy(
+  /** Gives the object's size. Media decay without a sign, so it reads a file that is there. */
+  private CompletableFuture<Integer> copy(
       RegionRequest.ExportObjects request, ObjectName name, BackupFolder folder) {
     String file = BackupFolder.objectFile(request.filedUnder(), name);
-    return memory.toFolder(
-        folder.path(),
-        () ->
-            CheckpointedRegion.lost(
-                services.objects().get(request.placement(), request.regionId(), name, 0, -1)),
-        parcel ->
-            folder
-                .holds(file, parcel)
-                .thenCompose(
-                    held -> held ? completedFuture(Done.DONE) : folder.write(file, parcel)));
+    int[] size = {0};
+    return memory
+        .toFolder(
+            folder.path(),
+            () ->
+                CheckpointedRegion.lost(
+                        services
+                            .objects()
+                            .get(request.placement(), request.regionId(), name, 0, -1))
+                    .thenApply(bytes -> {
+                      size[0] = bytes.length;
+                      return bytes;
+                    }),
+            parcel ->
+                folder
+                    .holds(file, parcel)
+                    .thenCompose(
+                        held -> held ? completedFuture(Done.DONE) : folder.write(file, parcel)))
+        .thenApply(_ -> size[0]);
+  }
+
+  /** Stops the work for a backup that has ended. Small regions share one look at the folder. */
+  private CompletableFuture<Done> checkClaim(BackupFolder folder, String backupId) {
+    long now = services.loop().nanoTime();
+    if (lastCheck == null
+        || !lastCheck.backupId.equals(backupId)
+        || now - lastCheck.at > CHECK_LASTS.toNanos()) {
+      lastCheck = new Check(backupId, now, folder.checkClaim(backupId));
+    }
+    return lastCheck.result;
   }
 
   private <R> CompletableFuture<R> inTurn(String folder, Supplier<CompletableFuture<R>> work) {

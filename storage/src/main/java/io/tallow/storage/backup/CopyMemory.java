@@ -26,9 +26,6 @@ public final class CopyMemory {
   /** An object is held as it was read, and again as it is sent. */
   private static final long COPIES = 2;
 
-  /** Until it has been read, an object counts as one of the largest. */
-  private static final long UNREAD_BYTES = COPIES * Engine.MOST_OBJECT_BYTES;
-
   /** A copy has stalled if it moves less than this within its patience. */
   private static final long PROGRESS_BYTES = 1 << 20;
 
@@ -55,12 +52,17 @@ public final class CopyMemory {
     final String folder;
     final Parcel parcel = new Parcel();
     final CompletableFuture<Done> room = new CompletableFuture<>();
+
+    /** Until it has been read, an object of unknown size counts as one of the largest. */
+    final long unreadBytes;
+
     Duration patience;
     long charged;
     long moved;
     long movedAt;
 
-    Copy(String folder, Duration patience) {
+    Copy(String folder, long unreadBytes, Duration patience) {
+      this.unreadBytes = unreadBytes;
       this.folder = folder;
       this.patience = patience;
     }
@@ -112,7 +114,7 @@ public final class CopyMemory {
       Supplier<CompletableFuture<byte[]>> read,
       Function<Parcel, CompletableFuture<Done>> write) {
     return run(
-        new Copy(folder, FIRST_PATIENCE),
+        new Copy(folder, roomFor(0), FIRST_PATIENCE),
         copy ->
             read.get()
                 .thenCompose(bytes -> {
@@ -122,12 +124,21 @@ public final class CopyMemory {
                 }));
   }
 
+  private static long roomFor(int mostBytes) {
+    return COPIES
+        * (mostBytes == 0
+            ? Engine.MOST_OBJECT_BYTES
+            : Math.min(mostBytes, Engine.MOST_OBJECT_BYTES));
+  }
+
+  /** {@code mostBytes} is 0 if the object's size is unknown. */
   CompletableFuture<Done> fromFolder(
       String folder,
+      int mostBytes,
       Function<Parcel, CompletableFuture<byte[]>> read,
       Function<byte[], CompletableFuture<Done>> write) {
     return run(
-        new Copy(folder, FIRST_PATIENCE),
+        new Copy(folder, roomFor(mostBytes), FIRST_PATIENCE),
         copy ->
             copy.inFolder(read)
                 .thenCompose(bytes -> {
@@ -148,19 +159,22 @@ public final class CopyMemory {
         })
         .exceptionallyCompose(failure ->
             failure.getCause() instanceof Parcel.RecalledException
-                ? run(new Copy(copy.folder, copy.patience), steps)
+                ? run(new Copy(copy.folder, copy.unreadBytes, copy.patience), steps)
                 : CompletableFuture.failedFuture(failure));
   }
 
   /** The folder with the fewest copies under way goes first, so one that hangs goes last. */
   private void admit() {
-    while (!waiting.isEmpty() && held + UNREAD_BYTES <= capacity) {
+    while (!waiting.isEmpty()) {
       Copy next =
           Collections.min(
               waiting, Comparator.comparingInt(copy -> begun.getOrDefault(copy.folder, 0)));
+      if (held + next.unreadBytes > capacity) {
+        break;
+      }
       waiting.remove(next);
       begun.merge(next.folder, 1, Integer::sum);
-      next.charge(UNREAD_BYTES);
+      next.charge(next.unreadBytes);
       loop.execute(() -> next.room.complete(Done.DONE));
     }
     watch();

@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointedRegion implements RegionObjects {
   private static final int PAGE_BYTES = 1 << 20;
 
+  /**
+   * However short memory is, a flush of less than this share of it would only make tiny objects.
+   */
+  private static final int LEAST_SHARE = 128;
+
   /** No owner counts this far, so the new objects take no name that a backup holds or will hold. */
   private static final long LEAST_SEQUENCE = 1L << 61;
 
@@ -107,11 +112,15 @@ public final class CheckpointedRegion implements RegionObjects {
                     page.payloads().stream()
                         .filter(payload -> Change.stampOf(payload) < source.stamp())
                         .toList())
-                .thenCompose(done ->
-                    store.unflushedBytes() < services.config().flushBytes()
-                        ? completedFuture(done)
-                        : flush(store))
+                .thenCompose(done -> crowdsOutWrites(store) ? flush(store) : completedFuture(done))
                 .thenCompose(_ -> replay(store, page.rest())));
+  }
+
+  /** Its rows count among the node's, which refuses writes at a limit. */
+  private boolean crowdsOutWrites(RegionStore store) {
+    long limit = services.config().unflushedLimit();
+    return services.engine().memtableBytes() > limit / 2
+        && store.unflushedBytes() > limit / LEAST_SHARE;
   }
 
   private CompletableFuture<Done> apply(RegionStore store, List<byte[]> payloads) {

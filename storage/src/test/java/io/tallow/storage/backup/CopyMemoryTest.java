@@ -113,7 +113,7 @@ class CopyMemoryTest {
               });
         };
     return reads
-        ? memory.fromFolder(folder, work.andThen(read -> read.thenApply(_ -> OBJECT)), _ -> DONE)
+        ? memory.fromFolder(folder, 0, work.andThen(read -> read.thenApply(_ -> OBJECT)), _ -> DONE)
         : memory.toFolder(folder, () -> completedFuture(OBJECT), work);
   }
 }

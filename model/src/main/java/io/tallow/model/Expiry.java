@@ -14,6 +14,9 @@ import java.time.Duration;
  *     its windows end by the settled time
  */
 public record Expiry(long nowNanos, long settledNanos, boolean isOnOneHost, Duration undropWindow) {
+  /** Each restart leaps a little, which should not make corrections dearer for a whole window. */
+  private static final long LEAST_LEAP_AS_CUT = Duration.ofMinutes(1).toNanos();
+
   /** By a time that has not leapt. */
   public static Expiry at(long nanos, Duration undropWindow) {
     return new Expiry(nanos, nanos, false, undropWindow);
@@ -55,6 +58,16 @@ public record Expiry(long nowNanos, long settledNanos, boolean isOnOneHost, Dura
   /** Returns the table with a TTL under which all its restorable rows are live. */
   public TableSchema restorable(TableSchema table) {
     return delayed(asOf(settledNanos).kept(table), nowNanos - settledNanos);
+  }
+
+  /** Shows a recent leap as a shorter TTL, since corrections treat the two alike. */
+  public TableSchema withLeapAsCut(TableSchema table) {
+    return table.ttlNanos() == 0 || table.isStaged() || nowNanos - settledNanos < LEAST_LEAP_AS_CUT
+        ? table
+        : table.withExpiry(
+            table.ttlNanos(),
+            table.expiredBefore(),
+            new TtlCut(nowNanos, restorable(table).ttlNanos()));
   }
 
   /** Returns the table with a TTL under which each row expires so much later. */

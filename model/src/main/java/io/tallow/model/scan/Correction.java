@@ -87,8 +87,13 @@ public sealed interface Correction {
    * @param snapshot 0 if there is none
    * @param readsOwnTable whether a subquery or a join has read the corrected table
    * @param mayMissPartners whether it could misjudge a row because other rows have expired
+   * @param hasReadHiddenRows whether it has also looked for partners among all restorable rows
    */
-  record Basis(long snapshot, boolean readsOwnTable, boolean mayMissPartners) {}
+  record Basis(
+      long snapshot,
+      boolean readsOwnTable,
+      boolean mayMissPartners,
+      @Since(value = 6, hint = true) boolean hasReadHiddenRows) {}
 
   /** The conditions of a {@link ScanPlan}. */
   record Where(
@@ -142,6 +147,10 @@ public sealed interface Correction {
      */
     public boolean mayMissPartners() {
       return basis != null && basis.mayMissPartners();
+    }
+
+    public boolean hasReadHiddenRows() {
+      return basis != null && basis.hasReadHiddenRows();
     }
 
     @Override

@@ -223,6 +223,16 @@ public interface Backend {
     return Expiry.at(wallNanos(), undropWindow);
   }
 
+  /** Whether a shorter TTL or a leap of time may be hiding rows that can come back. */
+  default boolean mayHideRows(TableSchema table) {
+    return expiryOf(table).withLeapAsCut(table).ttlCut() != null;
+  }
+
+  default Expiry expiryOf(TableSchema table) {
+    Database database = database(table.databaseId());
+    return expiry(database == null ? Duration.ZERO : database.options().undropWindow());
+  }
+
   /** Monotonic time, for time limits. */
   long nanoTime();
 

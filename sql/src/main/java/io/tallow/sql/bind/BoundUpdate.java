@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * @param choosesByAbsence see {@link ExpiringSubqueries}
  * @param mayMissPartners whether what it does to a row can depend on rows that have expired
  * @param onlyNamesRows whether an expired partner can at most make it leave a row out
+ * @param mayHideRows whether its table may have restorable rows. All its readings go by this
+ *     answer.
  */
 public record BoundUpdate(
     TableSchema table,
@@ -52,7 +54,8 @@ public record BoundUpdate(
     List<TableSchema> otherReads,
     boolean choosesByAbsence,
     boolean mayMissPartners,
-    boolean onlyNamesRows) {
+    boolean onlyNamesRows,
+    boolean mayHideRows) {
 
   public static BoundUpdate bind(
       Context context, Tables tables, ColumnIds ids, Modification.Update update) {
@@ -68,7 +71,7 @@ public record BoundUpdate(
     return bind(context.matchingExactly(), tables, ids, update, false);
   }
 
-  /** With {@code readsHiddenRows}, its subqueries and joins also read what a shorter TTL hides. */
+  /** With {@code readsHiddenRows}, its subqueries and joins also read the restorable rows. */
   public static BoundUpdate bind(
       Context context,
       Tables tables,
@@ -135,18 +138,21 @@ public record BoundUpdate(
         otherReadsIn(found.node(), source),
         !table.allRollups().isEmpty() && byAbsence,
         byAbsence || expiring.usesResult(values) || !otherReadsIn(plain.input(), source).isEmpty(),
-        !byAbsence && !expiring.usesResult(values));
+        !byAbsence && !expiring.usesResult(values),
+        context.session().backend().mayHideRows(table));
   }
 
   private static Node withHiddenRows(Node.Table table) {
-    return table.schema().ttlCut() == null
+    return table.schema().ttlNanos() == 0
         ? table
         : new Node.Table(table.schema().withHiddenRows(), table.regions(), table.firstId());
   }
 
-  /** Rows that a shorter TTL hides are changed too, since they can come back. */
+  /** Rows that a shorter TTL or a leap hides are changed too, since they can come back. */
   public Node restorableRows() {
-    return Nodes.upwards(rows, node -> node.equals(source) ? withHiddenRows(source) : node);
+    return mayHideRows
+        ? Nodes.upwards(rows, node -> node.equals(source) ? withHiddenRows(source) : node)
+        : rows;
   }
 
   /** Also has the rows that a running backup keeps, since a restore can show them. */

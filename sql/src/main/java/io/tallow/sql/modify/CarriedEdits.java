@@ -218,7 +218,7 @@ public record CarriedEdits(Session session, TableSchema table) {
   }
 
   private TableSchema withHiddenRows() {
-    return table.ttlCut() == null ? table : table.withHiddenRows();
+    return session.backend().mayHideRows(table) ? table.withHiddenRows() : table;
   }
 
   /** Carries one side of the edits: with its values where it has a row, and else the key alone. */

@@ -177,7 +177,8 @@ final class Isolation {
             new Correction.Basis(
                 snapshot == null ? 0 : snapshot.id(),
                 reading.readsOwnTable(),
-                reading.mayMissPartners()))
+                reading.mayMissPartners(),
+                reading.readsHiddenRows()))
         .checkedBy(() -> check.get().thenAccept(Isolation::require));
   }
 

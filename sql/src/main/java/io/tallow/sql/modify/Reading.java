@@ -16,6 +16,11 @@ interface Reading {
     return false;
   }
 
+  /** Whether its subqueries run a second time, and then also see the rows that can come back. */
+  default boolean readsHiddenRows() {
+    return false;
+  }
+
   /**
    * Whether it would do the same to each stored row that an earlier reading's correction changes.
    */

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 record UncountedChanges(Session session, TableSchema table, Correction correction) {
   CompletableFuture<Boolean> mayExist() {
     CompletableFuture<Boolean> found = completedFuture(false);
-    if (table.ttlCut() != null) {
+    if (session.backend().mayHideRows(table)) {
       found =
           switch (correction) {
             case Correction.Listed listed -> completedFuture(!listed.edits().isEmpty());

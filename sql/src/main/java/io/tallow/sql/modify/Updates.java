@@ -31,7 +31,6 @@ import io.tallow.sql.plan.Projection;
 import io.tallow.sql.rewrite.Staging;
 import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.NamesUsed;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,6 +72,7 @@ record Updates(
     Session session = context.session();
     boolean differs =
         bound.mayMissPartners()
+            && bound.mayHideRows()
             && hidesRows(session, bound.table())
             && bound.otherReads().stream().anyMatch(other -> hidesRows(session, other));
     return new Updates(
@@ -88,7 +88,7 @@ record Updates(
   }
 
   boolean reachesHiddenRows() {
-    return !sparesHiddenRows && hidesRows(context.session(), table());
+    return !sparesHiddenRows && bound.mayHideRows() && hidesRows(context.session(), table());
   }
 
   /** Meets a rule's errors before its procedure would spend an idempotency key on them. */
@@ -113,18 +113,14 @@ record Updates(
   }
 
   private static boolean hidesRows(Session session, TableSchema table) {
-    return expiryOf(session, table).settled(table).ttlCut() != null;
-  }
-
-  private static Expiry expiryOf(Session session, TableSchema table) {
-    var database = session.backend().database(table.databaseId());
-    return session
-        .backend()
-        .expiry(database == null ? Duration.ZERO : database.options().undropWindow());
+    Expiry expiry = session.backend().expiryOf(table);
+    return expiry.settled(expiry.withLeapAsCut(table)).ttlCut() != null;
   }
 
   private long visibleFrom() {
-    return table().hiddenBefore(context.session().backend().expiryNanos());
+    return bound.mayHideRows()
+        ? table().oldestLiveTime(context.session().backend().expiryNanos())
+        : Long.MIN_VALUE;
   }
 
   CompletableFuture<Effect> effect() {
@@ -155,6 +151,11 @@ record Updates(
   @Override
   public boolean mayMissPartners() {
     return bound.mayMissPartners();
+  }
+
+  @Override
+  public boolean readsHiddenRows() {
+    return ofHiddenRows != null;
   }
 
   @Override
@@ -245,8 +246,9 @@ record Updates(
       return rule;
     }
     TableSchema table = bound.table();
-    // Rows that a shorter TTL only hides can come back, so they are deleted too.
-    long goneBefore = expiryOf(context.session(), table).goneBefore(table);
+    // Rows that a shorter TTL or a leap only hides can come back, so they are deleted too.
+    Expiry expiry = context.session().backend().expiryOf(table);
+    long goneBefore = expiry.goneBefore(ofHiddenRows == null ? table : expiry.withLeapAsCut(table));
     return new Correction.ByRule(
         Correction.Where.of(rule.where().scanOf(table).notBefore(goneBefore)), List.of());
   }

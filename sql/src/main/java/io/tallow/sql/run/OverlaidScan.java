@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toCollection;
 
 import io.tallow.model.Column;
+import io.tallow.model.Expiry;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
@@ -57,7 +58,7 @@ final class OverlaidScan implements Pages {
   private final ScanPlan plan;
   private final Expression.Column time;
 
-  /** A block also carries its changes to the rows that a shorter TTL hides. */
+  /** A block also carries its changes to the rows that a shorter TTL or a leap hides. */
   private final long hiddenBefore;
 
   private @Nullable ScanPages stored;
@@ -67,7 +68,8 @@ final class OverlaidScan implements Pages {
     this.waiting = waiting;
     this.table = scan.table();
     this.plan = scan.scan();
-    this.hiddenBefore = table.hiddenBefore(execution.backend().expiryNanos());
+    Expiry expiry = execution.backend().expiryOf(table);
+    this.hiddenBefore = expiry.withLeapAsCut(table).hiddenBefore(expiry.nowNanos());
     this.time = new Expression.Column(plan.table().timeColumnId(), TIMESTAMP);
   }
 

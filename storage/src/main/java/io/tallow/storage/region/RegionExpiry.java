@@ -31,7 +31,10 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
   public long restorableFrom(Correction correction, long nowNanos) {
     if (correction instanceof Correction.ByRule rule) {
       if (rule.mayMissPartners()) {
-        return clock.expiry(window()).kept(region.schema()).oldestLiveTime(nowNanos);
+        // Its gateway may not have heard of a leap yet.
+        return rule.hasReadHiddenRows()
+            ? surelyRestorableFrom(nowNanos)
+            : clock.expiry(window()).kept(region.schema()).oldestLiveTime(nowNanos);
       }
       if (region.schema().allRollups().isEmpty()) {
         return Math.min(

@@ -47,6 +47,21 @@ final class WholeBackupTest {
     sql("CREATE DATABASE south WITH (regions = 16)");
   }
 
+  /** The rows are not yet flushed, so a checkpoint names their objects itself. */
+  @Test
+  void restoredRowsOutliveARestartOfEveryNode() {
+    sql("CREATE TABLE t (id BIGINT PRIMARY KEY)");
+    sql("INSERT INTO t SELECT generate_series(1, 100)");
+    restoreAfter(startBackup());
+
+    List<Machine> all = stage.cluster.machines();
+    all.forEach(Machine::losePower);
+    all.forEach(stage.cluster::bootIfDown);
+    stage.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(sql("SELECT count(*) FROM copy.t")).isEqualTo("[[100]]");
+  }
+
   @Test
   void itWaitsForTheRowsOfABlockThatHasCommitted() {
     sql("CREATE TABLE closed (id BIGINT PRIMARY KEY, note TEXT)");

@@ -74,6 +74,10 @@ final class ObjectFiles {
 
   /** An object gets its name only once it is whole and synced. One region writes one at a time. */
   void write(long regionId, ObjectName name, byte[] bytes) throws IOException {
+    if (!NAME.matcher(fileName(name)).matches()) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE, "after a restart this disk would not find " + name);
+    }
     String temporary = temporaryPath(regionId);
     try {
       try (Volume.File file = volume.create(temporary)) {
@@ -147,6 +151,10 @@ final class ObjectFiles {
   }
 
   private static String path(long regionId, ObjectName name) {
-    return folder(regionId) + "/" + name.epoch() + "-" + name.sequence();
+    return folder(regionId) + "/" + fileName(name);
+  }
+
+  private static String fileName(ObjectName name) {
+    return name.epoch() + "-" + name.sequence();
   }
 }

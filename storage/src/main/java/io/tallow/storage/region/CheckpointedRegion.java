@@ -32,8 +32,11 @@ public final class CheckpointedRegion implements RegionObjects {
    */
   private static final int LEAST_SHARE = 128;
 
-  /** No owner counts this far, so the new objects take no name that a backup holds or will hold. */
-  private static final long LEAST_SEQUENCE = 1L << 61;
+  /**
+   * No owner counts this far, so the new objects take no name that a backup holds or will hold.
+   * Twice as much still has 18 digits, which is the most that a disk node reads in a file's name.
+   */
+  private static final long LEAST_SEQUENCE = 1L << 58;
 
   /** A manifest with all of the region's rows, and those of its objects that no disk node has. */
   public record Flushed(RegionRequest.Exported contents, Map<ObjectName, byte[]> made) {}

@@ -32,6 +32,7 @@ class MicrosecondPlansTest {
         "SELECT b.power FROM (SOME) a ASOF JOIN fleet b USING (farm, turbine, time)",
         "SELECT b.power FROM (SOME) a ASOF JOIN fleet b ON b.time > a.time",
         "SELECT power FROM (SELECT * FROM fleet UNION SELECT * FROM fleet) u WHERE RANGE",
+        "SELECT power FROM (SELECT * FROM fleet UNION SELECT * FROM fleet) u WHERE time > '2024-07-01 09:00:00.0000005Z' AND time < '2024-07-01 11:00:00.0000005Z'",
         "SELECT power FROM (SELECT * FROM fleet EXCEPT SELECT * FROM fleet WHERE power = 0) u WHERE RANGE",
         "SELECT u.power FROM (SOME) a JOIN (SELECT * FROM fleet UNION SELECT * FROM fleet) u USING (time)",
         "SELECT count(*) FROM fleet WHERE time >= (SELECT min(time) FROM fleet) AND time <= (SELECT max(time) FROM fleet) GROUP BY time_bucket_gapfill('1 hour', time)",

@@ -6,7 +6,9 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * Times that are cut to the start of their microsecond. A PostgreSQL client's {@code a.time =
@@ -87,6 +89,24 @@ public final class Microseconds {
   public static long startOf(long time) {
     long rest = Math.floorMod(time, MICROSECOND);
     return Math.max(time, Long.MIN_VALUE + rest) - rest;
+  }
+
+  /** If a condition bounds a time by a constant, the bounds of the microseconds that it touches. */
+  public static List<Expression> wholeBounds(Expression condition) {
+    if (!(Comparison.of(condition) instanceof Comparison(Expression time, _, Constant _))
+        || !time.type().isTimestamp()) {
+      return List.of();
+    }
+    TimeRange stated = TimeRange.statedBy(condition, time);
+    TimeRange range = stated == null ? TimeRange.ALL : stated.inWholeMicroseconds();
+    List<Expression> bounds = new ArrayList<>();
+    if (range.first() != Long.MIN_VALUE) {
+      bounds.add(Expressions.test(Operation.GREATER_OR_EQUAL, time, Constant.of(time.type(), range.first())));
+    }
+    if (range.last() != Long.MAX_VALUE) {
+      bounds.add(Expressions.test(Operation.LESS_OR_EQUAL, time, Constant.of(time.type(), range.last())));
+    }
+    return bounds;
   }
 
   /**

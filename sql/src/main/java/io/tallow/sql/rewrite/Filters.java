@@ -87,8 +87,15 @@ final class Filters {
     Predicate<Expression> keepsGroupsWhole =
         each ->
             Microseconds.followsFrom(Expressions.replace(each, repeated), group.keys().values());
-    return through(
-        group, conditions, readsOnly(repeated::containsKey).and(keepsGroupsWhole), repeated);
+    Predicate<Expression> passes = readsOnly(repeated::containsKey).and(keepsGroupsWhole);
+    List<Expression> all = new ArrayList<>(conditions);
+    for (Expression condition : conditions) {
+      if (!passes.test(condition)) {
+        // A bound with nanoseconds splits a group of one microsecond, but still limits the scan.
+        Microseconds.wholeBounds(condition).stream().filter(passes).forEach(all::add);
+      }
+    }
+    return through(group, all, passes, repeated);
   }
 
   private static Node top(Node.Top top, List<Expression> conditions) {

@@ -51,6 +51,20 @@ Most of those joins were written to be hostile, so the share that is refused say
 - **That only the ends of a grouped union's branches matter.** `EXCEPT` ends its rows where its second branch starts.
 - **That `CASE WHEN time < until THEN x ELSE 0 END` could be the advice for periods.** It is computed at the samples, so a series that is silent after `until` keeps its value. The advice is a `LATERAL` subquery, or buckets, which cut exactly.
 
+## What an outside test found
+
+A brute-force model agreed with 41,000 random queries of the listed shapes, over HTTP and two drivers. Reading the rule for what it does not follow found three ways around it, each of which held a value across hidden hours (25.5 kWh in place of 10.5 in the first two):
+
+| Shape | Why it passed | Now |
+|---|---|---|
+| `ASOF JOIN tariffs ON since <= extract(hour FROM time) WHERE name = 'night'` | Any as-of join with `<=` counted as the latest earlier row | It is a lookup unless it compares times |
+| `LEFT JOIN (SELECT day, true AS holiday ...) ... WHERE holiday IS NULL`, which 0.5.1 refused | Only a lookup's stored columns were followed | All columns of the optional side are |
+| A lookup's field in `IN`, `EXISTS` or a second join | A join's condition was no source of the joined columns | Rows that a lookup picks are a lookup too |
+
+A driver that describes a statement first has sent no parameters yet. They stood as NULL, so `ELSE $3` looked like no `ELSE`, and the advised rewriting was refused. Shapes are now judged only when a statement runs.
+
+`CREATE VIEW` runs the same check, but assumes that a joined table's bounds take in the range. Judging them by the maker's zone was the other option. It would refuse a dump's view in UTC that its readers in Paris can use.
+
 ## What stays
 
 A test of a field picks samples, and the value before them holds. That is the aggregate's stated meaning, also for the fields of an as-of partner. A sample without its price is missing data in the same way.

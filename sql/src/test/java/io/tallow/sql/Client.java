@@ -6,6 +6,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
+import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
 import java.time.ZoneOffset;
@@ -46,6 +47,15 @@ final class Client {
     } finally {
       session.setWaitingRows(null);
     }
+  }
+
+  /** The names of its columns, as a driver asks for them before it sends any parameter. */
+  List<String> describe(String sql) {
+    return await(engine.describe(session, await(engine.parse(session, sql)).getFirst(), List.of()))
+        .columns()
+        .stream()
+        .map(ResultColumn::name)
+        .toList();
   }
 
   static List<String> rows(Result result) {

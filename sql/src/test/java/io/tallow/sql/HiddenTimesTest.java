@@ -3,6 +3,9 @@ package io.tallow.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.View;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -104,6 +107,9 @@ class HiddenTimesTest {
           q.power @ fleet r JOIN fleet p USING (time) JOIN fleet q ON q.time = date_trunc('hour', p.time)
           power @ fleet r JOIN (SELECT turbine, max(time) FROM EARLY e GROUP BY 1) p USING (turbine)
           power @ (SELECT * FROM fleet WHERE turbine IN (SELECT turbine FROM EARLY e)) r
+          power * price @ fleet r JOIN (VALUES (DATE '2024-07-01', 1)) p (day, price) ON day = time::date
+          power * price @ fleet r ASOF JOIN (VALUES (0, 1), (22, 2)) p (since, price) ON since <= HOUR
+          power * price @ fleet r LEFT JOIN (VALUES (8, 'a'), (9, 'a')) h (n, band) ON n = HOUR LEFT JOIN (VALUES ('a', 1), ('b', 2)) p (band, price) USING (band)
           """)
   void aTestThatHidesNothingInTheRangeIsAllowed(String value, String source) {
     assertThat(client.run(query(value, source, "r.time >= EIGHT AND r.time < TEN")))
@@ -177,6 +183,30 @@ class HiddenTimesTest {
         .hasMessageStartingWith("a time-weighted aggregate");
   }
 
+  /** Each leaves out the samples from 9:00 on, by way of what a lookup finds. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "fleet r ASOF JOIN TARIFFS ON since <= HOUR JOIN (SELECT 1) one ON tariff = 'night'",
+        "fleet r ASOF JOIN (VALUES (8), (20)) p (n) ON n <= HOUR::int % 9",
+        "fleet r JOIN (SELECT 1) one ON (SELECT tariff FROM TARIFFS WHERE since <= HOUR ORDER BY since DESC LIMIT 1) = 'night'",
+        "fleet r LEFT JOIN TARIFFS ON since = HOUR JOIN (SELECT 1) one ON coalesce(tariff, 'x') NOT IN (SELECT max('day') FROM fleet)",
+        "fleet r LEFT JOIN TARIFFS ON since = HOUR JOIN (SELECT 1) one ON NOT EXISTS (SELECT FROM fleet WHERE power > since)",
+        "fleet r LEFT JOIN TARIFFS ON since = HOUR JOIN (SELECT 1) one ON NOT EXISTS (SELECT FROM fleet WHERE turbine > tariff)",
+        "fleet r LEFT JOIN TARIFFS ON since = HOUR JOIN (SELECT 1) one ON (SELECT count(*) FROM fleet WHERE turbine > tariff) = 0",
+        "fleet r LEFT JOIN TARIFFS ON since = HOUR LEFT JOIN (VALUES ('day'), ('peak')) dear (name) ON name = tariff JOIN (SELECT 1) one ON name IS NULL",
+        "fleet r LEFT JOIN (VALUES (EIGHT), (NULL)) p (hour) ON hour = date_trunc('hour', r.time) ASOF JOIN (VALUES (EIGHT), (TEN)) q (since) ON since <= hour",
+        "fleet r LEFT JOIN (SELECT since, true AS hit FROM TARIFFS) p ON since = HOUR JOIN (SELECT 1) one ON hit IS NULL",
+        "fleet r JOIN (SELECT 1) one ON (SELECT 1 FROM TARIFFS WHERE since = HOUR) IS NULL",
+        "(SELECT *, unnest(CASE WHEN HOUR < 9 THEN ARRAY[1] END) FROM fleet r) r"
+      })
+  void noDetourLetsTheTimePickSamples(String source) {
+    String tariffs = "(VALUES (0, 'night'), (9, 'day')) t (since, tariff)";
+    String sql =
+        query("r.power", source.replace("TARIFFS", tariffs), "r.time >= EIGHT AND r.time < TEN");
+    assertThat(client.failure(sql)).as(source).hasMessageStartingWith("a time-weighted aggregate");
+  }
+
   /** The range starts half an hour after a sample. */
   @ParameterizedTest
   @CsvSource(
@@ -201,6 +231,59 @@ class HiddenTimesTest {
     String source = "fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time)";
     String sql = query("p.power", source, "r.time >= EIGHT AND r.time < TEN AND p.time " + end);
     assertThat(client.run(sql.replace("locf", "linear"))).containsExactly("200");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      textBlock =
+          """
+          CASE WHEN HOUR < 6 THEN power ELSE $3 END @ fleet r
+          coalesce(p.power, $3) @ fleet r LEFT JOIN fleet p ON p.time = date_trunc('hour', r.time)
+          p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time >= $1
+          """)
+  void aParameterIsNotJudgedBeforeItHasAValue(String value, String source) {
+    assertThat(client.describe(query(value, source, "r.time >= $1 AND r.time < $2")))
+        .containsExactly("integral");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          power @ fleet r @ HOUR < 6 @ no test of its time
+          CASE WHEN HOUR < 6 THEN power END @ fleet r @ true @ ELSE
+          power @ fleet r JOIN (SELECT DISTINCT time FROM fleet) p USING (time) @ true @ only to a table
+          p.power @ fleet r JOIN fleet p USING (time) @ p.time >= EIGHT @ joined table's time
+          power @ (SELECT * FROM fleet LIMIT 3) r @ true @ end the range
+          power @ (SELECT time, energy, max(power) AS power FROM fleet GROUP BY 1, 2) r @ true @ the series
+          """)
+  void aViewThatNoReaderCouldUseIsNotMade(
+      String value, String source, String range, String refusal) {
+    assertThat(client.failure("CREATE VIEW v AS " + query(value, source, range)))
+        .hasMessageContaining(refusal);
+    assertThat(client.backend.changes).noneMatch(SchemaChange.CreateView.class::isInstance);
+  }
+
+  /** In Tokyo the joined day takes in the range, and in UTC it does not. */
+  @Test
+  void aViewThatSuitsSomeReadersIsMade() {
+    String sql =
+        query(
+            "p.power",
+            "fleet r JOIN fleet p ON p.time = r.time AND p.time >= date_trunc('day', now())",
+            "r.time >= now() - INTERVAL '15 hours' AND r.time < TEN");
+    assertThat(client.failure(sql)).hasMessageContaining("joined table's time");
+    client.run("CREATE VIEW v AS " + sql);
+    View view = ((SchemaChange.CreateView) client.backend.changes.getLast()).view();
+    client.backend.view = TableSchema.ofView(8, 1, "v", 1, view);
+    client.backend.mirroredView = client.backend.view;
+
+    assertThat(client.failure("SELECT * FROM v")).hasMessageContaining("joined table's time");
+    client.run("SET TIME ZONE 'Asia/Tokyo'");
+    assertThat(client.run("SELECT * FROM v")).containsExactly("400");
   }
 
   @Test

@@ -267,7 +267,14 @@ class WeighedRewritingsTest extends InDatabase {
   void aViewOfARefusedShapeIsListedAndDropped() throws SQLException {
     String query =
         "SELECT KWH(kw * price) AS cost FROM fleet f ASOF JOIN (SELECT * FROM prices WHERE DAY) p ON p.time <= f.time WHERE f.DAY";
-    run(spelled("CREATE VIEW costs AS " + query));
+    refused("CREATE VIEW costs AS " + query, "leave that test out");
+
+    // Only a reader can tell that these prices start too late.
+    run(
+        spelled(
+            "CREATE VIEW costs AS SELECT KWH(kw * price) AS cost FROM fleet f JOIN prices p ON p.time = "
+                + HOUR
+                + " WHERE f.DAY AND p.time >= '2026-01-02 6:00'"));
     refused("SELECT * FROM costs", "leave that test out");
     refused("CREATE TABLE kept AS SELECT now() AS time, cost FROM costs", "leave that test out");
     refused("DELETE FROM fleet WHERE kw < (SELECT cost FROM costs)", "leave that test out");

@@ -2,6 +2,7 @@ package io.tallow.acceptance.sql;
 
 import static io.tallow.acceptance.sql.MinuteModel.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.sql.SQLException;
 import java.time.Instant;
@@ -374,10 +375,15 @@ class WrappedQueriesTest extends InDatabase {
       case 0 -> {
         try {
           run("CREATE VIEW %s AS %s".formatted(name, inner));
+          yield outer.replace("SOURCE", name);
         } catch (SQLException failure) {
-          differences.add("%s%nfailed: %s%n".formatted(inner, failure.getMessage()));
+          // A view may be refused only as its query is, and the caller judges that refusal.
+          Throwable own = catchThrowable(() -> run(inner));
+          if (own == null || !Objects.equals(own.getMessage(), failure.getMessage())) {
+            differences.add("%s%nfailed: %s%n".formatted(inner, failure.getMessage()));
+          }
+          yield outer.replace("SOURCE", "(%s) %s".formatted(inner, name));
         }
-        yield outer.replace("SOURCE", name);
       }
       case 1, 2 ->
           "WITH %s AS (%s) %s"

@@ -15,6 +15,7 @@ import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.parse.ResolvedQuery;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Node;
+import io.tallow.sql.rewrite.Staging;
 import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
@@ -137,8 +138,11 @@ public abstract sealed class ViewBinder {
 
   private static BoundView define(
       Context context, Tables tables, Definition.CreateView create, Defining defining) {
-    Relation rows =
-        defining.bind(context, tables, new ColumnIds()).as(create.name(), create.columns());
+    ColumnIds ids = new ColumnIds();
+    Relation rows = defining.bind(context, tables, ids).as(create.name(), create.columns());
+    if (create.materialized() == null) {
+      Staging.checkView(rows.projection(), ids);
+    }
     Set<String> names = new HashSet<>();
     for (String name : rows.names()) {
       if (!names.add(name)) {

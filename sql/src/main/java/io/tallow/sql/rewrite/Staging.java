@@ -47,9 +47,30 @@ public final class Staging {
         : new Plan.Concatenate(query.types(), List.of(() -> plan(query)));
   }
 
+  /**
+   * For a query that is only described. Its parameters are still null, so the shapes of its
+   * time-weighted aggregates cannot be judged yet.
+   */
+  public Plan outline(Projection bound) {
+    return Nodes.any(bound.input(), Weighings::isNeededAt)
+        ? new Plan.Concatenate(bound.types(), List.of(() -> start(bound)))
+        : start(bound);
+  }
+
+  /** Refuses a view's query if its time-weighted aggregates would be refused for every reader. */
+  public static void checkView(Projection bound, ColumnIds ids) {
+    if (Nodes.any(bound.input(), Weighings::isNeededAt)) {
+      Weighings.check(apart(bound, ids).input(), ids);
+    }
+  }
+
   private Projection weighed(Projection query) {
-    Projection apart = Inlining.apply(query.over(Weighings.withOwnInputs(query.input(), ids)));
+    Projection apart = apart(query, ids);
     return apart.over(Weighings.resolve(apart.input(), ids));
+  }
+
+  private static Projection apart(Projection query, ColumnIds ids) {
+    return Inlining.apply(query.over(Weighings.withOwnInputs(query.input(), ids)));
   }
 
   /** The first half of planning a query that needs no stages. */

@@ -8,6 +8,8 @@ import io.tallow.sql.bind.Relation;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.parse.Parser;
 import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Plan;
+import io.tallow.sql.plan.Projection;
 import io.tallow.sql.rewrite.Staging;
 import io.tallow.sql.syntax.NamesUsed;
 import io.tallow.sql.syntax.Query;
@@ -95,7 +97,9 @@ public final class Templates {
   /** Plans without a template. */
   public Planned plan(Context context, Relation result, ColumnIds ids, @Nullable ColumnUse use) {
     Staging staging = new Staging(limits, context.sendsNewSteps(), ids);
-    return new Planned(staging.start(result.projection()), result.resultColumns(), use);
+    Projection query = result.projection();
+    Plan plan = context.traits().describing() ? staging.outline(query) : staging.start(query);
+    return new Planned(plan, result.resultColumns(), use);
   }
 
   private synchronized List<Template> of(QueryText text) {

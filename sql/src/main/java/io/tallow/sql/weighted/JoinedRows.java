@@ -1,7 +1,5 @@
 package io.tallow.sql.weighted;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
@@ -83,7 +81,8 @@ final class JoinedRows {
 
   /**
    * Whether whole stretches of samples may lack a partner, as where some hours have no price. That
-   * cannot be if each sample has a row of its own, or takes the latest row before it.
+   * cannot be if each sample has a row of its own, or takes the latest row before it. An as-of join
+   * by the hour of the day does neither.
    */
   boolean isLookup(Set<Column> own) {
     Comparison same = equality();
@@ -92,9 +91,9 @@ final class JoinedRows {
             && own.contains(same.right())
             && rows instanceof Node.Table table
             && table.time().equals(same.left());
-    return isByTime()
-        && !hasRowOfSample
-        && !(matches.size() == 1 && matches.getFirst().pair.isBelow());
+    Comparison only = matches.size() == 1 ? matches.getFirst().pair : null;
+    boolean takesEarlierRow = only != null && only.isBelow() && TimeTests.isMoment(only.right());
+    return isByTime() && !hasRowOfSample && !takesEarlierRow;
   }
 
   private boolean isByTime() {
@@ -105,17 +104,20 @@ final class JoinedRows {
     return isNeeded;
   }
 
-  /**
-   * What a lookup finds changes with the time: its fields, and whether it finds a row at all.
-   *
-   * @param subqueries the joins of IN and EXISTS
-   */
-  List<Column> found(List<Node.Join> subqueries) {
+  /** Whether these rows are among those that a join attaches, or that a subquery picks from. */
+  boolean liesIn(Node scope) {
+    return Nodes.any(scope instanceof Node.Join join ? join.right() : scope, rows::equals);
+  }
+
+  /** The columns that a subquery reads to make these rows. */
+  Set<Column> inputs() {
+    return Nodes.referenced(rows);
+  }
+
+  /** What changes with the time if this is a lookup. A sample that needs a row has its tags. */
+  List<Column> found() {
     List<Column> found = new ArrayList<>(columns);
     found.removeIf(each -> isNeeded && rows instanceof Node.Table table && table.isOfSeries(each));
-    subqueries.stream()
-        .filter(join -> Nodes.any(join.right(), rows::equals))
-        .forEach(join -> found.add(requireNonNull(join.mark())));
     return found;
   }
 
@@ -135,8 +137,10 @@ final class JoinedRows {
   /**
    * Whether a condition bounds the matched column, and the partners of the whole range pass it.
    * Then it can only take partners from the samples next to the range, and goes as the range does.
+   *
+   * @param isDraft whether to ask only if they could, with another {@code now()} or time zone
    */
-  boolean spansRange(Expression test, @Nullable Node scope, Expression time, TimeRange range) {
+  boolean spansRange(Expression test, @Nullable Node scope, Expression time, TimeRange range, boolean isDraft) {
     if (matches.size() != 1
         || !(time instanceof Column own)
         || !(Comparison.of(test) instanceof Comparison(Column column, _, Constant _))
@@ -153,6 +157,10 @@ final class JoinedRows {
         || !TimeGrain.isStartOfBucket(match.pair.left(), column)
         || !TimeGrain.isStartOfBucket(match.pair.right(), own)) {
       return false;
+    }
+    if (isDraft) {
+      return (passes.first() == Long.MIN_VALUE || range.first() != Long.MIN_VALUE)
+          && (passes.last() == Long.MAX_VALUE || range.last() != Long.MAX_VALUE);
     }
     // Both sides rise with their times, so the nearest rows that fail must match outside the range.
     Expression early = Expressions.test(Operation.LESS, match.pair.left(), match.pair.right());

@@ -38,7 +38,9 @@ final class SampleTests {
   private final Set<Column> read;
   private final List<Test> tests = new ArrayList<>();
   private final List<JoinedRows> joined = new ArrayList<>();
-  private final List<Node.Join> subqueries = new ArrayList<>();
+
+  /** The joins that keep a sample for which they find no row. */
+  private final List<Node.Join> optional = new ArrayList<>();
 
   /** The columns that the aggregate's time is made of. */
   private final Set<Column> own = new HashSet<>();
@@ -90,15 +92,15 @@ final class SampleTests {
   private void addRight(Node.Join join, @Nullable Node around, boolean isNeeded, boolean isOpen) {
     Node scope = join.kind() == Node.Kind.INNER ? around : join;
     join.conditions().forEach(each -> tests.add(new Test(each, scope)));
-    if (join.kind() == Node.Kind.MARK) {
-      subqueries.add(join);
-    }
     if (join.test() != null) {
       Expressions.conjuncts(join.test()).forEach(each -> tests.add(new Test(each, scope)));
     }
     // An inner as-of join is bound as an outer one, under a filter by its mark.
     boolean isInner =
         join.kind() == Node.Kind.INNER || (join.kind() == Node.Kind.NEAREST && join.mark() != null);
+    if (!isInner) {
+      optional.add(join);
+    }
     add(join.right(), scope, isNeeded && isInner, isOpen);
   }
 
@@ -109,7 +111,7 @@ final class SampleTests {
       case Node.Filter _, Node.Compute _ ->
           add(Nodes.inputs(node).getFirst(), scope, isNeeded, isOpen);
       case Node.Top top when top.keepsAll() -> add(top.input(), scope, isNeeded, isOpen);
-      case Node.Top top when isFirstForEachRow(top) && !subqueries.contains(scope) ->
+      case Node.Top top when isFirstForEachRow(top) && !onlyMarks(scope) ->
           add(top.input(), top, isNeeded, isOpen);
       case Node.Join join when join.kind() != Node.Kind.FULL -> {
         add(join.left(), scope, isNeeded, isOpen);
@@ -117,6 +119,10 @@ final class SampleTests {
       }
       default -> joined.add(new JoinedRows(node, read, isNeeded, isOpen));
     }
+  }
+
+  private static boolean onlyMarks(@Nullable Node scope) {
+    return scope instanceof Node.Join join && join.kind() == Node.Kind.MARK;
   }
 
   /** PostgreSQL's way to write an as-of join. Under EXISTS it would only test the time. */
@@ -131,24 +137,26 @@ final class SampleTests {
    *
    * @param range times that are known to hold the whole range
    * @param inputs the aggregates' values and their time
+   * @param isDraft see {@link JoinedRows#spansRange}
    */
-  Set<Expression> check(Expression time, TimeRange range, List<Expression> inputs) {
+  Set<Expression> check(Expression time, TimeRange range, List<Expression> inputs, boolean isDraft) {
+    List<Test> written = List.copyOf(tests);
     for (boolean hasMore = true; hasMore; ) {
       // One table may be matched with the time of another.
       hasMore = tests.removeIf(this::isMatch);
     }
-    List<JoinedRows> lookups = joined.stream().filter(each -> each.isLookup(own)).toList();
+    List<JoinedRows> lookups = lookups(written);
     joined.stream()
-        .filter(each -> !each.isLookup(own) && each.equality() != null)
+        .filter(each -> !lookups.contains(each) && each.equality() != null)
         .forEach(each -> ofSample.addAll(each.times()));
     TimeTests byTime = testsOf(own);
     Set<Column> found = new HashSet<>(own);
-    lookups.forEach(each -> found.addAll(each.found(subqueries)));
+    lookups.forEach(each -> found.addAll(foundBy(each)));
     TimeTests byLookup = testsOf(found);
     Set<Expression> spanning = new HashSet<>();
     for (Test test : tests) {
       Expression condition = test.condition;
-      if (joined.stream().anyMatch(each -> each.spansRange(condition, test.scope, time, range))) {
+      if (joined.stream().anyMatch(each -> each.spansRange(condition, test.scope, time, range, isDraft))) {
         spanning.add(condition);
       } else if (byTime.decide(condition)) {
         throw refusalOf(condition).error();
@@ -166,6 +174,40 @@ final class SampleTests {
     Refusal.SAMPLES_PICKED_BY_LOOKUP.throwIf(
         lookups.stream().anyMatch(each -> each.isNeeded() && !each.hasAny(weighed)));
     return spanning;
+  }
+
+  /** The rows that are looked up by time, and those that are picked by what a lookup finds. */
+  private List<JoinedRows> lookups(List<Test> conditions) {
+    Map<JoinedRows, Set<Column>> pickedBy = new HashMap<>();
+    for (JoinedRows each : joined) {
+      Set<Column> inputs = new HashSet<>(each.inputs());
+      conditions.stream()
+          .filter(test -> test.scope != null && each.liesIn(test.scope))
+          .forEach(test -> inputs.addAll(Expressions.columns(List.of(test.condition))));
+      pickedBy.put(each, Nodes.withSources(inputs, rows));
+    }
+    List<JoinedRows> lookups = new ArrayList<>(joined);
+    lookups.removeIf(each -> !each.isLookup(own));
+    for (int next = 0; next < lookups.size(); next++) {
+      List<Column> found = foundBy(lookups.get(next));
+      for (JoinedRows each : joined) {
+        if (!lookups.contains(each) && !Collections.disjoint(pickedBy.get(each), found)) {
+          lookups.add(each);
+        }
+      }
+    }
+    return lookups;
+  }
+
+  /** A lookup's fields, and all that shows whether it found a row, such as a constant beside them. */
+  private List<Column> foundBy(JoinedRows lookup) {
+    List<Column> found = lookup.found();
+    for (Node.Join join : optional) {
+      if (lookup.liesIn(join)) {
+        read.stream().filter(each -> each.equals(join.mark()) || Nodes.provides(join.right(), each)).forEach(found::add);
+      }
+    }
+    return found;
   }
 
   /** Whether all samples from some time on may be left out, though no bound says so. */

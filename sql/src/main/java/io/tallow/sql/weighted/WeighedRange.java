@@ -112,7 +112,13 @@ final class WeighedRange {
       case Node.Filter(Node input, var conditions) ->
           Nodes.where(withoutRange(input, time, depth), withoutBounds(conditions, time, depth));
       case Node.Compute compute -> below(node, Expressions.replace(time, compute.values()), depth);
-      case Node.Expand _ -> below(node, time, depth);
+      case Node.Expand expand -> {
+        if (Nodes.provides(expand.input(), source)) {
+          // A sample whose list is empty is left out.
+          Nodes.expressions(expand).forEach(tests::addTest);
+        }
+        yield below(node, time, depth);
+      }
       case Node.Let(int slot, var definition, var recursion, Node body) ->
           new Node.Let(slot, definition, recursion, withoutRange(body, time, depth));
       case Node.Top top -> below(node, time, top.keepsAll() ? depth : Depth.CLOSED);
@@ -175,6 +181,10 @@ final class WeighedRange {
         && Nodes.referenced(other).stream()
             .noneMatch(read -> isMadeIn(rows, read) && !isMadeIn(other, read))) {
       scalars.add(other);
+      if (isInner && other instanceof Node.Values) {
+        // A list of prices is still a lookup when it has just one.
+        tests.addJoined(other, depth == Depth.OPEN);
+      }
     } else if (isInner || keepsOther) {
       tests.addJoined(other, depth == Depth.OPEN);
     } else {

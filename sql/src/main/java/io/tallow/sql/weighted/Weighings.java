@@ -81,13 +81,22 @@ public final class Weighings {
 
   /** Takes a tree from {@link #withOwnInputs}, with its computed columns written out. */
   public static Node resolve(Node node, ColumnIds ids) {
+    return resolve(node, ids, false);
+  }
+
+  /** Refuses what {@link #resolve} would refuse at any time and in any zone. */
+  public static void check(Node node, ColumnIds ids) {
+    var _ = resolve(node, ids, true);
+  }
+
+  private static Node resolve(Node node, ColumnIds ids, boolean isDraft) {
     UnaryOperator<Node> weigh =
         plain ->
             plain instanceof Node.Group group
-                ? new Weighings(ids, group).weighed()
+                ? new Weighings(ids, group).weighed(isDraft)
                 : withSeries((Node.Window) plain, ids);
     Node step = isNeededAt(node) ? UncutComparisons.around(inPlainForm(node), ids, weigh) : node;
-    return Nodes.mapInputs(step, input -> resolve(input, ids));
+    return Nodes.mapInputs(step, input -> resolve(input, ids, isDraft));
   }
 
   /** Leaves fewer spellings of the same rows: no needless outer join, and no union of unions. */
@@ -135,12 +144,12 @@ public final class Weighings {
     return new Node.Window(rows, window.partition(), window.order(), calls);
   }
 
-  private Node weighed() {
+  private Node weighed(boolean isDraft) {
     Set<Expression> spanning =
         tests.check(
             time,
             knownRange(),
-            aggregates.stream().flatMap(each -> each.inputs().stream()).toList());
+            aggregates.stream().flatMap(each -> each.inputs().stream()).toList(), isDraft);
     Map<Column, Expression> keys = keys();
     Projection series =
         new SeriesOfRows(ids)

@@ -1,5 +1,7 @@
 package io.tallow.acceptance.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,7 +205,7 @@ class StatedMeaningTest extends InDatabase {
   }
 
   @Test
-  void anIncludedEndKeepsItsNanoseconds() throws SQLException {
+  void anIncludedEndKeepsItsNanoseconds() throws Exception {
     run("INSERT INTO fleet VALUES ('2026-01-01 10:00:00.000002999Z', 't3', 1)");
     String query =
         "SELECT round(1000 * integral(1, time, INTERVAL '1 microsecond', 'locf'))::int FROM fleet WHERE turbine = 't2'"
@@ -211,7 +213,9 @@ class StatedMeaningTest extends InDatabase {
     for (int nanos : new int[] {1000, 1999, 1000, 3999}) {
       expect(query + "'2026-01-01 10:00:00.00000" + nanos + "Z'", "[[" + nanos + "]]");
     }
-    expect(query + "(SELECT min(time) FROM fleet WHERE turbine = 't3')", "[[2000]]");
+    String toStoredTime = query + "(SELECT min(time) FROM fleet WHERE turbine = 't3')";
+    expect(toStoredTime, "[[2000]]");
+    assertThat(cluster.http().execute(database, toStoredTime).rows()).hasToString("[[2999]]");
     expect(
         query + "(SELECT max(t) FROM unnest(ARRAY[TIMESTAMPTZ '2026-01-01 10:00:00.000002Z']) t)",
         "[[2000]]");

@@ -101,10 +101,13 @@ public final class Microseconds {
     TimeRange range = stated == null ? TimeRange.ALL : stated.inWholeMicroseconds();
     List<Expression> bounds = new ArrayList<>();
     if (range.first() != Long.MIN_VALUE) {
-      bounds.add(Expressions.test(Operation.GREATER_OR_EQUAL, time, Constant.of(time.type(), range.first())));
+      bounds.add(
+          Expressions.test(
+              Operation.GREATER_OR_EQUAL, time, Constant.of(time.type(), range.first())));
     }
     if (range.last() != Long.MAX_VALUE) {
-      bounds.add(Expressions.test(Operation.LESS_OR_EQUAL, time, Constant.of(time.type(), range.last())));
+      bounds.add(
+          Expressions.test(Operation.LESS_OR_EQUAL, time, Constant.of(time.type(), range.last())));
     }
     return bounds;
   }

@@ -140,7 +140,8 @@ final class JoinedRows {
    *
    * @param isDraft whether to ask only if they could, with another {@code now()} or time zone
    */
-  boolean spansRange(Expression test, @Nullable Node scope, Expression time, TimeRange range, boolean isDraft) {
+  boolean spansRange(
+      Expression test, @Nullable Node scope, Expression time, TimeRange range, boolean isDraft) {
     if (matches.size() != 1
         || !(time instanceof Column own)
         || !(Comparison.of(test) instanceof Comparison(Column column, _, Constant _))

@@ -139,7 +139,8 @@ final class SampleTests {
    * @param inputs the aggregates' values and their time
    * @param isDraft see {@link JoinedRows#spansRange}
    */
-  Set<Expression> check(Expression time, TimeRange range, List<Expression> inputs, boolean isDraft) {
+  Set<Expression> check(
+      Expression time, TimeRange range, List<Expression> inputs, boolean isDraft) {
     List<Test> written = List.copyOf(tests);
     for (boolean hasMore = true; hasMore; ) {
       // One table may be matched with the time of another.
@@ -156,7 +157,8 @@ final class SampleTests {
     Set<Expression> spanning = new HashSet<>();
     for (Test test : tests) {
       Expression condition = test.condition;
-      if (joined.stream().anyMatch(each -> each.spansRange(condition, test.scope, time, range, isDraft))) {
+      if (joined.stream()
+          .anyMatch(each -> each.spansRange(condition, test.scope, time, range, isDraft))) {
         spanning.add(condition);
       } else if (byTime.decide(condition)) {
         throw refusalOf(condition).error();
@@ -199,12 +201,16 @@ final class SampleTests {
     return lookups;
   }
 
-  /** A lookup's fields, and all that shows whether it found a row, such as a constant beside them. */
+  /**
+   * A lookup's fields, and all that shows whether it found a row, such as a constant beside them.
+   */
   private List<Column> foundBy(JoinedRows lookup) {
     List<Column> found = lookup.found();
     for (Node.Join join : optional) {
       if (lookup.liesIn(join)) {
-        read.stream().filter(each -> each.equals(join.mark()) || Nodes.provides(join.right(), each)).forEach(found::add);
+        read.stream()
+            .filter(each -> each.equals(join.mark()) || Nodes.provides(join.right(), each))
+            .forEach(found::add);
       }
     }
     return found;

@@ -149,7 +149,8 @@ public final class Weighings {
         tests.check(
             time,
             knownRange(),
-            aggregates.stream().flatMap(each -> each.inputs().stream()).toList(), isDraft);
+            aggregates.stream().flatMap(each -> each.inputs().stream()).toList(),
+            isDraft);
     Map<Column, Expression> keys = keys();
     Projection series =
         new SeriesOfRows(ids)

@@ -53,7 +53,7 @@ Most of those joins were written to be hostile, so the share that is refused say
 
 ## What an outside test found
 
-A brute-force model agreed with 41,000 random queries of the listed shapes, over HTTP and two drivers. Reading the rule for what it does not follow found three ways around it, each of which held a value across hidden hours (25.5 kWh in place of 10.5 in the first two):
+A brute-force model agreed with the answers to 40,000 random queries of the listed shapes, over HTTP and two drivers. Reading the rule for what it does not follow found three ways around it, each of which held a value across hidden hours (25.5 kWh in place of 10.5 in the first two):
 
 | Shape | Why it passed | Now |
 |---|---|---|

@@ -20,6 +20,9 @@ The rule now is that a region opens only with a recorded fact for each of these,
 
 With either of the last two, an operator who leaves disk nodes running is refused, and writes go on under the lost history meanwhile. A disk node that runs on behind a cut cannot be told from a stopped one, so stopping them stays the operator's step.
 
+**Logs were not all that needed a fence.** In one of 1,500 seeds of `RandomLossTest`, a region never opened. Its owner ran on, stored a manifest, could not commit it, and deleted it after the salvage had adopted it.
+So a shut disk node takes no objects, and only a later owner can delete those that were in its stock.
+
 The acceptance used to outlast the skip, since one more skip did no harm. A second salvage would now meet disk nodes that serve, and refuse. So the file goes before any disk node gets its duties.
 
 ## Columns

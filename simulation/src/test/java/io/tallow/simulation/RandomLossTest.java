@@ -39,6 +39,12 @@ final class RandomLossTest {
         .isEmpty();
   }
 
+  /** Its owner ran on, and deleted an uncommitted manifest that the salvage had adopted. */
+  @Test
+  void aSeedThatOnceFailed() {
+    assertThat(SimulationTest.failureOf(460, seed -> new Run(seed).check())).isEmpty();
+  }
+
   private static final class Run {
     final Stage stage;
     final TextClient client;

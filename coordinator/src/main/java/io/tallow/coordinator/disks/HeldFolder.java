@@ -1,5 +1,8 @@
 package io.tallow.coordinator.disks;
 
+import io.tallow.wire.DiskRequest.Retention;
+import io.tallow.wire.DiskRequest.Listing;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.procedures.SplitNote;
@@ -31,6 +34,7 @@ final class HeldFolder {
   final long regionId;
   private final HedgedReads reads;
   private final NavigableMap<ObjectName, List<Address>> holders = new TreeMap<>();
+  private final List<Retention> retentions = new ArrayList<>();
   private @Nullable ObjectName manifest;
   private FlushMark mark = FlushMark.NONE;
   private @Nullable SplitNote note;
@@ -42,8 +46,15 @@ final class HeldFolder {
     this.reads = reads;
   }
 
-  void add(ObjectName name, Address disk) {
-    holders.computeIfAbsent(name, _ -> new ArrayList<>()).add(disk);
+  /** What one disk node has been told to delete is no longer whole, though others list it. */
+  void add(Listing listing, Address disk) {
+    listing.names().forEach(name -> holders.computeIfAbsent(name, _ -> new ArrayList<>()).add(disk));
+    if (listing.retention() != null) {
+      retentions.add(listing.retention());
+    }
+    for (Retention retention : retentions) {
+      holders.headMap(retention.bound()).keySet().retainAll(Set.copyOf(retention.live()));
+    }
   }
 
   int copiesOf(@Nullable ObjectName name) {

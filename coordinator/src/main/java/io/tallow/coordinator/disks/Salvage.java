@@ -229,7 +229,7 @@ public final class Salvage {
         .call(address, new TakeStock(disk.name()), TIMEOUT)
         .thenAccept(stock -> {
           stocks.put(disk.name(), stock);
-          stock.folders().forEach(folder -> note(folder, address));
+          stock.folders().forEach(listing -> folder(listing.regionId()).add(listing, address));
         })
         .whenComplete((_, failure) -> {
           if (failure != null) {
@@ -237,10 +237,6 @@ public final class Salvage {
           }
         })
         .exceptionally(_ -> null);
-  }
-
-  private void note(Listing listing, Address disk) {
-    listing.names().forEach(name -> folder(listing.regionId()).add(name, disk));
   }
 
   private HeldFolder folder(long regionId) {

@@ -151,6 +151,12 @@ public final class WriterGate {
     use.set(Use.SERVING);
   }
 
+  public void requireNotShut() {
+    if (use.get() == Use.SHUT) {
+      throw new TallowException(ErrorCode.UNAVAILABLE, "the disk node waits for a salvage");
+    }
+  }
+
   private Use leaveUnused(Use next) {
     if (use.get() == Use.NOT_YET) {
       use.compareAndSet(Use.NOT_YET, next);
@@ -195,7 +201,7 @@ public final class WriterGate {
       return AppendStatus.RESTARTED;
     }
     if (leaveUnused(Use.SERVING) == Use.SHUT) {
-      throw new TallowException(ErrorCode.UNAVAILABLE, "the disk node waits for a salvage");
+      requireNotShut();
     }
     if (draining || standingAside || misplaced.contains(lease)) {
       return AppendStatus.ACCEPTED_LEAVING;

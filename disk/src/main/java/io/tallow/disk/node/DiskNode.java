@@ -230,6 +230,19 @@ public final class DiskNode {
       return gate.append((AppendEntries) request);
     }
 
+    /** Owners may run on under lost orders, and must not change what a salvage has found. */
+    DiskRequest.Stock takeStock() {
+      boolean isFenced = gate.shutIfUnused();
+      if (isFenced) {
+        objects.keepForSalvage();
+      }
+      return new DiskRequest.Stock(
+          isFenced,
+          logs.leases().stream().map(logs::held).toList(),
+          objects.regionIds().stream().map(objects::list).toList(),
+          withdrawals.all());
+    }
+
     void requireLogFiles() {
       if (loss().isDone()) {
         throw new TallowException(
@@ -263,10 +276,12 @@ public final class DiskNode {
         case ReadEntries read -> logs.read(read);
         case DiskRequest.Pin pin -> CompletableFuture.completedFuture(upkeep.pin(pin));
         case CopyLog copy -> upkeep.logRepair().copy(copy);
-        case PutObject put ->
-            put.freesRoom()
-                ? objects.putToFreeRoom(put.regionId(), put.name(), put.bytes())
-                : objects.put(put.regionId(), put.name(), put.bytes());
+        case PutObject put -> {
+          gate.requireNotShut();
+          yield put.freesRoom()
+              ? objects.putToFreeRoom(put.regionId(), put.name(), put.bytes())
+              : objects.put(put.regionId(), put.name(), put.bytes());
+        }
         case GetObject get -> objects.get(get);
         case RetainObjects retain -> objects.retain(retain.regionId(), retain.retention());
         case CopyObjects copy ->
@@ -279,13 +294,7 @@ public final class DiskNode {
         case CompareFolders compare -> CompletableFuture.completedFuture(upkeep.list(compare));
         case DiskRequest.WitnessPact witness -> pacts.witness(witness);
         case DiskRequest.NoteWithdrawal note -> withdrawals.add(note.withdrawal());
-        case DiskRequest.TakeStock _ ->
-            CompletableFuture.completedFuture(
-                new DiskRequest.Stock(
-                    gate.shutIfUnused(),
-                    logs.leases().stream().map(logs::held).toList(),
-                    objects.regionIds().stream().map(objects::list).toList(),
-                    withdrawals.all()));
+        case DiskRequest.TakeStock _ -> CompletableFuture.completedFuture(takeStock());
         case RestoreRegions restore -> upkeep.restore(restore.regions());
       };
     }

@@ -1,5 +1,6 @@
 package io.tallow.disk.object;
 
+import java.util.Set;
 import io.tallow.model.ObjectName;
 import io.tallow.wire.DiskRequest.Retention;
 import io.tallow.wire.Done;
@@ -29,6 +30,9 @@ final class Folder {
   private @Nullable Retention retention;
   private @Nullable ObjectName lastSample;
 
+  /** A salvage may adopt these though they were never committed, so their writer cannot drop them. */
+  private Set<ObjectName> stocked = Set.of();
+
   @Nullable Retention retention() {
     return retention;
   }
@@ -43,7 +47,12 @@ final class Folder {
   boolean isGarbage(ObjectName name) {
     return retention != null
         && name.compareTo(retention.bound()) < 0
-        && Collections.binarySearch(retention.live(), name) < 0;
+        && Collections.binarySearch(retention.live(), name) < 0
+        && !(name.epoch() == retention.bound().epoch() && stocked.contains(name));
+  }
+
+  void keepForSalvage() {
+    stocked = Set.copyOf(names());
   }
 
   List<ObjectName> names() {

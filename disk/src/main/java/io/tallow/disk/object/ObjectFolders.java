@@ -293,6 +293,11 @@ public final class ObjectFolders {
     return sweep(regionId, folder);
   }
 
+  /** Only the retention of a later owner can delete the present objects from now on. */
+  public void keepForSalvage() {
+    folders.values().forEach(Folder::keepForSalvage);
+  }
+
   /** Gives true if that ends a time in which folders were to be deleted. */
   public boolean putOffDeleting(boolean putsOff) {
     putsOffDeleting = putsOff;

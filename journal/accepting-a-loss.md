@@ -20,8 +20,8 @@ The rule now is that a region opens only with a recorded fact for each of these,
 
 With either of the last two, an operator who leaves disk nodes running is refused, and writes go on under the lost history meanwhile. A disk node that runs on behind a cut cannot be told from a stopped one, so stopping them stays the operator's step.
 
-**Logs were not all that needed a fence.** In one of 1,500 seeds of `RandomLossTest`, a region never opened. Its owner ran on, stored a manifest, could not commit it, and deleted it after the salvage had adopted it.
-So a shut disk node takes no objects, and only a later owner can delete those that were in its stock.
+**Logs were not all that needed a fence.** In one of 1,500 seeds of `RandomLossTest`, a region never opened. By reading, its owner ran on, stored a manifest, could not commit it, and deleted it after the salvage had adopted it.
+So a shut disk node takes no objects, and only a later owner can delete those that were in its stock. That cured the seed, and seeds 1 to 3,000 pass.
 
 The acceptance used to outlast the skip, since one more skip did no harm. A second salvage would now meet disk nodes that serve, and refuse. So the file goes before any disk node gets its duties.
 
@@ -69,3 +69,12 @@ Our first test of this passed without the fix: the simulator's loss of power had
 ## Tests
 
 `SalvageTest`, `LostFlushTest`, `WithdrawnWritesTest` and `AcceptedLossTest`. With the earlier code, 22 of the 77 simulated cases failed.
+
+`RandomLossTest` loses the second half of a random history. Its usual 30 seeds catch three of four planted faults:
+
+| Planted | Seeds that fail |
+|---|---|
+| A lost widening is not repeated | 5 |
+| A replay keeps rows that do not fit | 1 |
+| A lost default is not repeated | 1 |
+| A lost drop is not repeated | 0. `LostFlushTest` has that case. |

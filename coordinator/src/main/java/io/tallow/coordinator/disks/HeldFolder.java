@@ -1,8 +1,5 @@
 package io.tallow.coordinator.disks;
 
-import io.tallow.wire.DiskRequest.Retention;
-import io.tallow.wire.DiskRequest.Listing;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.procedures.SplitNote;
@@ -13,12 +10,15 @@ import io.tallow.model.bytes.FrameChecksum;
 import io.tallow.wire.Address;
 import io.tallow.wire.Codec;
 import io.tallow.wire.DiskRequest.GetObject;
+import io.tallow.wire.DiskRequest.Listing;
+import io.tallow.wire.DiskRequest.Retention;
 import io.tallow.wire.Done;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,9 @@ final class HeldFolder {
 
   /** What one disk node has been told to delete is no longer whole, though others list it. */
   void add(Listing listing, Address disk) {
-    listing.names().forEach(name -> holders.computeIfAbsent(name, _ -> new ArrayList<>()).add(disk));
+    listing
+        .names()
+        .forEach(name -> holders.computeIfAbsent(name, _ -> new ArrayList<>()).add(disk));
     if (listing.retention() != null) {
       retentions.add(listing.retention());
     }

@@ -18,7 +18,6 @@ import io.tallow.model.draft.LostColumns;
 import io.tallow.wire.Address;
 import io.tallow.wire.DiskRequest.HeldEntries;
 import io.tallow.wire.DiskRequest.HeldLog;
-import io.tallow.wire.DiskRequest.Listing;
 import io.tallow.wire.DiskRequest.Stock;
 import io.tallow.wire.DiskRequest.TakeStock;
 import io.tallow.wire.Done;

@@ -1,12 +1,12 @@
 package io.tallow.disk.object;
 
-import java.util.Set;
 import io.tallow.model.ObjectName;
 import io.tallow.wire.DiskRequest.Retention;
 import io.tallow.wire.Done;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -30,7 +30,9 @@ final class Folder {
   private @Nullable Retention retention;
   private @Nullable ObjectName lastSample;
 
-  /** A salvage may adopt these though they were never committed, so their writer cannot drop them. */
+  /**
+   * A salvage may adopt these though they were never committed, so their writer cannot drop them.
+   */
   private Set<ObjectName> stocked = Set.of();
 
   @Nullable Retention retention() {

@@ -48,6 +48,14 @@ final class Declarations {
       return;
     }
     long number = ++round;
+    long next = 100 * number;
+    // A cluster of an earlier version refuses it.
+    boolean hasRestarted =
+        gateways
+            .untilDecided(
+                client -> client.sql(database, "ALTER TABLE farms ALTER id RESTART WITH " + next))
+            .call()
+            .succeeded();
     Parallel.forEach(
         List.of("n=1i", "seen=0i"),
         2,
@@ -66,13 +74,16 @@ final class Declarations {
     Rows found =
         gateways.execute(
             database,
-            "SELECT count(*), count(DISTINCT name), (SELECT count(*) FROM readings WHERE seen <> to_timestamp(0)) FROM farms");
+            "SELECT count(*), count(DISTINCT name), (SELECT count(*) FROM readings WHERE seen <> to_timestamp(0)),"
+                + " count(*) FILTER (WHERE name = 'f%d' AND id < %d) FROM farms"
+                    .formatted(number, hasRestarted ? next : 0));
     if (found.integer(0, 0) != found.integer(0, 1)
         || found.integer(0, 0) < acknowledged.get()
-        || found.integer(0, 2) > 0) {
+        || found.integer(0, 2) > 0
+        || found.integer(0, 3) > 0) {
       recorder.report(
           Promise.DECLARATIONS,
-          "after %d acknowledged farms, the farms, their names and the overwritten values number %s"
+          "after %d acknowledged farms, the farms, their names, the overwritten values and the ids below a restart number %s"
               .formatted(acknowledged.get(), found.rows()));
     }
   }

@@ -2,7 +2,6 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
@@ -209,22 +208,6 @@ final class ExpiryBoundariesTest extends SqlStage {
     stage.world.runFor(Duration.ofSeconds(1));
     run(RESTORE);
     assertThat(count("t")).isEqualTo(100);
-  }
-
-  @Test
-  void aBackupHoldsTheRowsThatExpireWhileItRuns(@TempDir Path folder) {
-    run(
-        tableWithTtl("20 seconds"),
-        "INSERT INTO t SELECT now() - g * INTERVAL '1 second', 'a', g FROM generate_series(1, 10) g");
-    long id = stage.await(stage.start(new Operation.Backup(DATABASE, folder.toString()))).id();
-    stage.until("it has begun", () -> !stage.isAt("backup", "plan"));
-    stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, true)));
-    awaitUpkeep();
-    stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, false)));
-    stage.until("the backup ends", () -> !stage.results("backup").isEmpty());
-
-    stage.run(new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.NONE));
-    assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(10);
   }
 
   @Test

@@ -19,6 +19,22 @@ final class ExpiryDuringPassesTest extends SqlStage {
     super(Stage.heldAtVersion(5));
   }
 
+  @Test
+  void aBackupHoldsTheRowsThatExpireWhileItRuns(@TempDir Path folder) {
+    run(
+        tableWithTtl("20 seconds"),
+        "INSERT INTO t SELECT now() - g * INTERVAL '1 second', 'a', g FROM generate_series(1, 10) g");
+    long id = stage.await(stage.start(new Operation.Backup(DATABASE, folder.toString()))).id();
+    stage.until("it has begun", () -> !stage.isAt("backup", "plan"));
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, true)));
+    awaitUpkeep();
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, false)));
+    stage.until("the backup ends", () -> !stage.results("backup").isEmpty());
+
+    stage.run(new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.NONE));
+    assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(10);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"none", "5 seconds"})
   void aBackupHoldsTheRowsThatALaterTtlHides(String window, @TempDir Path folder) {

@@ -32,9 +32,14 @@ public record ClusterTime(
   private static final long LEAP_MEMORY_NANOS = Duration.ofDays(30).toNanos();
   private static final int MOST_LEAPS = 8;
 
-  /** A step forward, taken when the time had run for {@code afterNanos}. */
+  /**
+   * A step forward.
+   *
+   * @param afterNanos its undrop window begins once the time has run for so long
+   * @param catchesUp whether it began at a lone host's time, which may have lagged
+   */
   @Since(value = 6, hint = true)
-  public record Leap(long nanos, long afterNanos) {}
+  public record Leap(long nanos, long afterNanos, boolean catchesUp) {}
 
   public static ClusterTime startingAt(long nanos, boolean hasUnknownPast) {
     return new ClusterTime(nanos, NO_LIMIT, 0, List.of(), hasUnknownPast);
@@ -58,6 +63,15 @@ public record ClusterTime(
         Math.min(nanos, limitNanos), limitNanos, ranNanos, leaps, hasUnknownPast);
   }
 
+  /**
+   * Begins at a time that is certain, and leaps to a likely one whose window begins a day later.
+   */
+  public static ClusterTime guessedAt(long certainNanos, long likelyNanos) {
+    var leap = new Leap(likelyNanos - certainNanos, LONGEST_WAIT_FOR_PAST_NANOS, false);
+    List<Leap> leaps = leap.nanos > 0 ? List.of(leap) : List.of();
+    return new ClusterTime(Math.max(certainNanos, likelyNanos), NO_LIMIT, 0, leaps, true);
+  }
+
   /** Returns the time after a step, with no limit. A step back undoes the latest leaps. */
   public ClusterTime movedTo(long otherNanos) {
     long step = otherNanos - nanos;
@@ -71,10 +85,15 @@ public record ClusterTime(
   /** Says what has expired in a database with this undrop window. */
   public Expiry expiry(Duration undropWindow) {
     long unsettled = 0;
+    long caughtUp = 0;
     for (Leap leap : leaps) {
-      unsettled += ranNanos - leap.afterNanos < undropWindow.toNanos() ? leap.nanos : 0;
+      if (!undropWindow.isZero() && ranNanos - leap.afterNanos < undropWindow.toNanos()) {
+        unsettled += leap.nanos;
+        caughtUp += leap.catchesUp ? leap.nanos : 0;
+      }
     }
-    return new Expiry(nanos, Math.max(0, nanos - unsettled), untilNanos != NO_LIMIT, undropWindow);
+    return new Expiry(
+        nanos, Math.max(0, nanos - unsettled), Math.max(0, nanos - caughtUp), undropWindow);
   }
 
   /** Returns the time by which rows may be deleted, which is unknown while its past is. */
@@ -86,7 +105,7 @@ public record ClusterTime(
   /** To stay small, it counts one leap as part of the next, which only delays deletion. */
   private List<Leap> withLeap(long step) {
     List<Leap> all = new ArrayList<>(leaps);
-    all.add(new Leap(step, ranNanos));
+    all.add(new Leap(step, ranNanos, untilNanos != NO_LIMIT));
     if (all.size() > MOST_LEAPS) {
       int cheapest =
           IntStream.range(0, MOST_LEAPS)
@@ -95,15 +114,20 @@ public record ClusterTime(
               .orElseThrow();
       Leap earlier = all.remove(cheapest);
       Leap later = all.get(cheapest);
-      all.set(cheapest, new Leap(earlier.nanos + later.nanos, later.afterNanos));
+      all.set(
+          cheapest,
+          new Leap(
+              earlier.nanos + later.nanos,
+              Math.max(earlier.afterNanos, later.afterNanos),
+              earlier.catchesUp || later.catchesUp));
     }
     return List.copyOf(all);
   }
 
   /** The older a leap is, the fewer windows it still matters to. */
   private double costOfJoining(Leap earlier, Leap later) {
-    double age = 1.0 + (ranNanos - earlier.afterNanos);
-    return earlier.nanos / age * (later.afterNanos - earlier.afterNanos) / age;
+    double age = 1.0 + Math.max(0, ranNanos - earlier.afterNanos);
+    return earlier.nanos / age * Math.abs(later.afterNanos - earlier.afterNanos) / age;
   }
 
   private List<Leap> without(long stepBack) {
@@ -112,7 +136,7 @@ public record ClusterTime(
     while (left > 0 && !all.isEmpty()) {
       Leap last = all.removeLast();
       if (last.nanos > left) {
-        all.add(new Leap(last.nanos - left, last.afterNanos));
+        all.add(new Leap(last.nanos - left, last.afterNanos, last.catchesUp));
       }
       left -= last.nanos;
     }

@@ -10,27 +10,30 @@ import java.time.Duration;
  * can be taken back. Corrections and new constraints cover restorable rows, and rewrites keep them.
  *
  * @param settledNanos the time without the leaps of the last undrop window.
- * @param isOnOneHost a lone host may leap to catch up with time that had passed before a drop, so
- *     its windows end by the settled time
+ * @param windowNanos the time by which windows end. A lone host may leap to catch up with time that
+ *     had passed before a drop, so this leaves out such leaps of the last window.
  */
-public record Expiry(long nowNanos, long settledNanos, boolean isOnOneHost, Duration undropWindow) {
+public record Expiry(long nowNanos, long settledNanos, long windowNanos, Duration undropWindow) {
   /** Each restart leaps a little, which should not make corrections dearer for a whole window. */
   private static final long LEAST_LEAP_AS_CUT = Duration.ofMinutes(1).toNanos();
 
   /** By a time that has not leapt. */
   public static Expiry at(long nanos, Duration undropWindow) {
-    return new Expiry(nanos, nanos, false, undropWindow);
+    return new Expiry(nanos, nanos, nanos, undropWindow);
   }
 
   /** The same, as it was at an earlier time. */
   public Expiry asOf(long nanos) {
     return new Expiry(
-        Math.min(nowNanos, nanos), Math.min(settledNanos, nanos), isOnOneHost, undropWindow);
+        Math.min(nowNanos, nanos),
+        Math.min(settledNanos, nanos),
+        Math.min(windowNanos, nanos),
+        undropWindow);
   }
 
   /** Whether it is too late to take back what was done at this time. */
   public boolean isFinal(long atNanos) {
-    return Math.max(0, (isOnOneHost ? settledNanos : nowNanos) - atNanos) >= undropWindow.toNanos();
+    return Math.max(0, windowNanos - atNanos) >= undropWindow.toNanos();
   }
 
   /** Returns the table without its {@link TtlCut}, if that is final. */

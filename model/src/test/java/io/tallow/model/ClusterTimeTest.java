@@ -37,7 +37,7 @@ class ClusterTimeTest {
     ClusterTime time = ClusterTime.startingAt(START, false);
     List<ClusterTime.Leap> leaps = new ArrayList<>();
     for (int i = 0; i < 2000; i++) {
-      var leap = new ClusterTime.Leap(random.nextLong(1, 1000) * MINUTE, time.ranNanos());
+      var leap = new ClusterTime.Leap(random.nextLong(1, 1000) * MINUTE, time.ranNanos(), false);
       leaps.add(leap);
       time = time.movedTo(time.nanos() + leap.nanos()).after(random.nextLong(4 * MINUTE));
       assertThat(time.nanos() - time.deletableNanos(WINDOW))

@@ -199,6 +199,82 @@ final class LoneHostTimeTest extends LoneHost {
   }
 
   @Test
+  void anUpgradeDeletesNothingForAWindowThoughARowVouchesForAFastClock() {
+    run("ALTER DATABASE south SET (undrop_window = '1 hour')");
+    restartAhead(YEAR);
+    run(days(1, 1));
+    awaitUpkeep();
+    upgrade(YEAR);
+    awaitUpkeep();
+    compact();
+    setClockAhead(Duration.ZERO);
+    confirmClock();
+    assertThat(count("t")).isEqualTo(31);
+  }
+
+  @Test
+  void anUpgradeGoesOnFromTheLastChangeButDeletesByTheRowsForADay() {
+    awaitUpkeep();
+    restartAhead(WEEKEND);
+    run("CREATE TABLE u (n BIGINT PRIMARY KEY)");
+    upgrade(WEEKEND);
+    awaitUpkeep();
+    assertThat(count("t")).isEqualTo(28);
+    compact();
+    setClockAhead(Duration.ZERO);
+    confirmClock();
+    assertThat(count("t")).isEqualTo(30);
+  }
+
+  @Test
+  void aSecondHostEndsNoWindowEarly() {
+    run("ALTER DATABASE south SET (undrop_window = '1 hour')");
+    restartAhead(WEEKEND);
+    run("CREATE TABLE u AS SELECT * FROM t", "DROP TABLE u", "ALTER TABLE t SET (ttl = '3 days')");
+    addGatewayOnAnotherHost(WEEKEND);
+    assertThat(clock().remark()).isNull();
+    run("UNDROP TABLE u", "ALTER TABLE t SET (ttl = '30 days')");
+    assertThat(count("t")).isEqualTo(28);
+  }
+
+  @Test
+  void expiredRowsStayHiddenWhileTheOnlyOtherHostIsDown() {
+    Machine visitor = addGatewayOnAnotherHost(Duration.ZERO);
+    run("ALTER TABLE t SET (ttl = '10 days')");
+    visitor.kill();
+    for (Machine each : stage.cluster.onHost("host-1")) {
+      stage.killForAWhile(each, Duration.ofSeconds(1));
+    }
+    awaitUpkeep();
+    assertThat(count("t")).isEqualTo(10);
+  }
+
+  @Test
+  void writesWaitForAViewThatAWrongTimeHasSealed() {
+    run(viewWithTtl("none"), days(0, 0));
+    confirmOutageOf(YEAR);
+    compact();
+    setClockAhead(Duration.ZERO);
+    confirmClock();
+    String line = "t,k=b n=0i " + stage.world.wallNanos();
+    TextClient.Answer early = stage.await(client.write(DATABASE, line));
+    assertThat(early.status()).isEqualTo(503);
+    assertThat(early.error()).contains("make it again");
+    run("DROP MATERIALIZED VIEW v", viewWithTtl("none"));
+    awaitUpkeep();
+    assertThat(stage.await(client.write(DATABASE, line)).error()).isEmpty();
+    assertThat(count("v WHERE k = 'b'")).isEqualTo(1);
+  }
+
+  private Machine addGatewayOnAnotherHost(Duration clockLead) {
+    Machine gateway = stage.cluster.addNode("visitor", Role.GATEWAY, "host-2");
+    gateway.shiftWallClock(clockLead);
+    stage.cluster.bootIfDown(gateway);
+    awaitUpkeep();
+    return gateway;
+  }
+
+  @Test
   void anUpgradeShowsTheRowsThatAFastClockHidProvisionally() {
     run("INSERT INTO t VALUES (now(), 'b', 0)");
     awaitUpkeep();

@@ -43,7 +43,8 @@ public record Probe(
    * @param deletableNanos outside the held databases, no backup needs the rows that had expired by
    *     this time
    * @param isOnOneHost whether no second host's clock stands behind {@code wallNanos}
-   * @param time all that the leader knows of {@code wallNanos}, or null from a leader of 0.5.1
+   * @param time all that the leader knows of {@code wallNanos}, or null from a leader of 0.5.1.
+   *     While that is unknown, this may give a time that has surely come.
    */
   public record Retention(
       long deletableNanos,

@@ -13,6 +13,7 @@ import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.Probe;
+import io.tallow.wire.RecordedChange;
 import io.tallow.wire.Reports;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,7 @@ final class TimeKeeper {
 
   private final Workspace workspace;
   private final ClusterClock clock;
+  private final long lastChangeNanos;
   private long waitingSince;
   private long openSince;
   private boolean wasInDoubt;
@@ -41,6 +43,8 @@ final class TimeKeeper {
   TimeKeeper(Workspace workspace) {
     this.workspace = workspace;
     clock = workspace.clock();
+    List<RecordedChange> changes = workspace.state().history().all();
+    lastChangeNanos = changes.isEmpty() ? Probe.UNKNOWN_TIME : changes.getLast().atNanos();
     waitingSince = workspace.term().nanoTime();
     openSince = waitingSince;
   }
@@ -50,7 +54,7 @@ final class TimeKeeper {
       waitingSince = workspace.term().nanoTime();
       openSince = waitingSince;
     } else if (haveRegionsTold()) {
-      clock.startFromRows();
+      clock.startFromRows(lastChangeNanos);
     }
     if (clock.needsStoring()) {
       workspace.writeEntry();

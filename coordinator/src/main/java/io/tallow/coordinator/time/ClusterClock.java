@@ -64,7 +64,11 @@ public final class ClusterClock {
     long now = loop.nanoTime();
     ClusterTime last = time.after(now - readAt);
     readAt = now;
-    time = isOnOneHost.get() ? alone(last, now) : amongHosts(last);
+    long agreed = isOnOneHost.get() ? Probe.UNKNOWN_TIME : clocks.amongHosts().earliest();
+    time = isOnOneHost.get() ? alone(last, now) : amongHosts(last, agreed);
+    if (!isOnOneHost.get() && agreed == Probe.UNKNOWN_TIME) {
+      return ClusterTime.UNKNOWN;
+    }
     clocks.follow(time.nanos());
     return time;
   }
@@ -75,18 +79,19 @@ public final class ClusterClock {
     return isOnOneHost.get() ? nanos : Math.max(nanos, clocks.amongHosts().latest());
   }
 
-  private ClusterTime amongHosts(ClusterTime last) {
+  /** Until a second host answers, the stored time runs on. It hides rows, and decides no more. */
+  private ClusterTime amongHosts(ClusterTime last, long agreed) {
     lone = null;
-    long agreed = clocks.amongHosts().earliest();
-    if (agreed == Probe.UNKNOWN_TIME) {
-      return ClusterTime.UNKNOWN;
-    }
     ClusterTime before = last.isKnown() ? last : stored();
     if (before == null) {
-      return ClusterTime.startingAt(agreed, hasTables());
+      return agreed == Probe.UNKNOWN_TIME ? last : ClusterTime.startingAt(agreed, hasTables());
+    }
+    if (agreed == Probe.UNKNOWN_TIME) {
+      boolean wasAlone = before.untilNanos() != ClusterTime.NO_LIMIT;
+      return wasAlone ? before.until(before.nanos() + LoneClock.LEAD.toNanos()) : before;
     }
     long watched = Math.min(clocks.followedTime(), agreed) - before.nanos();
-    return before.until(ClusterTime.NO_LIMIT).after(Math.max(0, watched)).movedTo(agreed);
+    return before.after(Math.max(0, watched)).movedTo(agreed);
   }
 
   private ClusterTime alone(ClusterTime last, long now) {
@@ -133,11 +138,15 @@ public final class ClusterClock {
     return latestOfNodes != Probe.UNKNOWN_TIME;
   }
 
-  /** Starts from the latest time that the regions' data shows, or without any from the clock. */
-  public void startFromRows() {
+  /**
+   * Starts from the latest time that the regions' data shows, or without any from the clock. A
+   * later change may have been a correction that passed over expired rows, so those must stay
+   * hidden.
+   */
+  public void startFromRows(long lastChangeNanos) {
     long wall = loop.wallNanos();
-    startFrom(
-        ClusterTime.startingAt(hasHeardOfRows() ? Math.min(latestOfNodes, wall) : wall, false));
+    long byRows = hasHeardOfRows() ? Math.min(latestOfNodes, wall) : wall;
+    startFrom(ClusterTime.guessedAt(byRows, Math.min(lastChangeNanos, wall)));
   }
 
   /** Believes a lone host's clock, if that still reads about as the operator has seen it. */
@@ -165,15 +174,15 @@ public final class ClusterClock {
 
   /** Returns the time for the next entry. An entry of a leader that knows none keeps the last. */
   public @Nullable ClusterTime toStore() {
-    ClusterTime present = time();
-    return present.isKnown() ? present : stored();
+    var _ = time();
+    return time.isKnown() ? time : stored();
   }
 
   /** Whether an entry is due for the time's sake alone. */
   public boolean needsStoring() {
-    ClusterTime present = time();
+    ClusterTime present = toStore();
     ClusterTime last = stored();
-    return present.isKnown()
+    return present != null
         && (last == null || Math.abs(present.nanos() - last.nanos()) > STORING_PERIOD.toNanos());
   }
 
@@ -229,8 +238,9 @@ public final class ClusterClock {
   }
 
   public Probe.Retention retention(ClusterTime announced) {
+    ClusterTime told = isOnOneHost.get() ? announced : time;
     return new Probe.Retention(
-        deletableNanos, isOnOneHost.get(), holds, announced.isKnown() ? announced : null);
+        deletableNanos, isOnOneHost.get(), holds, told.isKnown() ? told : null);
   }
 
   /** Hears another host's wall clock, which must have been read just now. */

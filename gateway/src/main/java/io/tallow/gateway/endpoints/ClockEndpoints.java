@@ -25,7 +25,8 @@ public record ClockEndpoints(Router router) {
         .thenApply(report -> {
           if (report.clock() == null) {
             throw new TallowException(
-                ErrorCode.UNAVAILABLE, "the leader does not know the time yet, or runs 0.5.1");
+                ErrorCode.UNAVAILABLE,
+                "the leader waits for the clock of a second host, has just started, or runs 0.5.1");
           }
           return report.clock();
         });

@@ -9,7 +9,6 @@ import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.routing.WriteDelivery;
 import io.tallow.model.ErrorCode;
-import io.tallow.model.Expiry;
 import io.tallow.model.SchemaChange.EnsureTable;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -44,7 +43,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
   private final Executor encoder;
 
   private final long nowNanos;
-  private final Expiry expiry;
+  private final long expiryNanos;
 
   private Map<String, String> unalterable = Map.of();
 
@@ -77,7 +76,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     this.rows = rows;
     this.encoder = encoder;
     nowNanos = loop.wallNanos();
-    expiry = router.expiry(Duration.ZERO);
+    expiryNanos = router.expiryNanos();
   }
 
   void start(Door door) {
@@ -113,7 +112,10 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     releasePlan();
     latest = plan;
     plan.chargeTo(job.memory());
-    plan.expireBy(expiry, rows.isAllOrNothing() ? loop.nanoTime() - job.arrival() : 0);
+    plan.expireBy(
+        expiryNanos,
+        router.isOnOneHost(),
+        rows.isAllOrNothing() ? loop.nanoTime() - job.arrival() : 0);
     plan.keepOutOf(writer.closedTimes);
     metClosedTimes = false;
     plan.allowRowsOf(router.mirror().mostRowBytes());

@@ -189,6 +189,12 @@ public final class TablePlan {
     }
     TableSchema schema = requireNonNull(table).schema();
     Rollup view = plan.viewThatWouldMiss(schema, time);
+    if (view != null && plan.isPresentSealed(schema)) {
+      throw new TallowException(
+          ErrorCode.UNAVAILABLE,
+          "materialized view '%s' has gone by a time that was ahead, and counts no new row; save its buckets, drop it and make it again"
+              .formatted(view.name()));
+    }
     if (view != null) {
       throw refuse(
           "the time %s has expired before, so materialized view '%s' could not count the row"

@@ -9,7 +9,6 @@ import io.tallow.gateway.lineprotocol.LineParser;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
-import io.tallow.model.Expiry;
 import io.tallow.model.LimitUse;
 import io.tallow.model.Rollup;
 import io.tallow.model.SchemaChange.EnsureTable;
@@ -17,6 +16,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ViewExpiry;
+import io.tallow.wire.Probe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,7 +64,7 @@ public final class WritePlan {
   private final Map<String, Long> settled = new HashMap<>();
 
   private long expiryNanos;
-  private boolean isClockBehind;
+  private boolean isOnOneHost;
   private @Nullable ClosedTimes closedTimes;
   private long statementAgeNanos;
   private long mostRowBytes = ROW_BYTES_ON_ANY_NODE;
@@ -174,10 +174,10 @@ public final class WritePlan {
    * A statement goes by the time at which it began, so that a long copy does not fail at a row
    * which has expired since it was read. A materialized view could not count such a row.
    */
-  void expireBy(Expiry expiry, long sinceStatementBegan) {
+  void expireBy(long nanos, boolean isOnOneHost, long sinceStatementBegan) {
     statementAgeNanos = sinceStatementBegan;
-    expiryNanos = expiry.nowNanos();
-    isClockBehind = expiry.isOnOneHost() && expiryNanos - nowNanos > MOST_BEHIND.toNanos();
+    expiryNanos = nanos;
+    this.isOnOneHost = isOnOneHost;
   }
 
   /**
@@ -185,9 +185,17 @@ public final class WritePlan {
    * far ahead of it. Its sender then agrees with that clock, so the cluster's time may be wrong.
    */
   boolean mayBeLive(long time, long earliestTime) {
-    return isClockBehind
+    return isOnOneHost
+        && expiryNanos - nowNanos > MOST_BEHIND.toNanos()
         && time >= earliestTime - (expiryNanos - nowNanos)
         && time < nowNanos + MOST_AHEAD_OF_CLOCK.toNanos();
+  }
+
+  /** Whether a lone host's time has been turned back past all that a view has sealed. */
+  boolean isPresentSealed(TableSchema table) {
+    return isOnOneHost
+        && expiryNanos != Probe.UNKNOWN_TIME
+        && viewThatWouldMiss(table, expiryNanos) != null;
   }
 
   void keepOutOf(ClosedTimes times) {

@@ -174,6 +174,14 @@ public final class Router {
   }
 
   /** Says which rows are past their TTL. Collectors drop the lines that are refused. */
+  public long expiryNanos() {
+    return clock.agreedNanos();
+  }
+
+  public boolean isOnOneHost() {
+    return clock.isOnOneHost();
+  }
+
   public Expiry expiry(Duration undropWindow) {
     return clock.expiry(undropWindow);
   }

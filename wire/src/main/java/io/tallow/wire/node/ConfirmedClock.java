@@ -31,15 +31,17 @@ public final class ConfirmedClock {
 
   public void confirm(Probe probe) {
     retention = probe.retention();
-    long told = probe.wallNanos();
-    leaderKnowsTime = told != Probe.UNKNOWN_TIME;
+    leaderKnowsTime = probe.wallNanos() != Probe.UNKNOWN_TIME;
+    ClusterTime sent = retention == null ? null : retention.time();
+    long told = sent == null ? probe.wallNanos() : sent.nanos();
     long now = loop.nanoTime();
     long age = now - readAt;
-    if (!leaderKnowsTime || (told < reading.nanosAfter(age) && age <= PRECEDENCE.toNanos())) {
+    boolean mayGoBack = leaderKnowsTime && age > PRECEDENCE.toNanos();
+    if (told == Probe.UNKNOWN_TIME || (told < reading.nanosAfter(age) && !mayGoBack)) {
       return;
     }
-    if (retention != null && retention.time() != null) {
-      reading = retention.time();
+    if (sent != null) {
+      reading = sent;
     } else {
       reading =
           reading.isKnown() ? reading.after(age).movedTo(told) : ClusterTime.startingAt(told, true);

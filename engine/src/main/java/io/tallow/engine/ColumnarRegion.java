@@ -248,7 +248,7 @@ final class ColumnarRegion implements RegionStore {
     return contents
         .rowsAndBuckets()
         .mapToLong(each -> each.extent().maxTime())
-        .reduce(Math.max(active.maxTime(), latestTimeOutsideActive()), Math::max);
+        .reduce(Long.MIN_VALUE, Math::max);
   }
 
   @Override

@@ -226,8 +226,8 @@ public interface RegionStore {
   boolean hasOtherRollups(TableSchema schema);
 
   /**
-   * Returns the time of its newest row or bucket, or {@code Long.MIN_VALUE}. A forecast counts only
-   * with the time of its flush.
+   * Returns the time of its newest flushed row or bucket, or {@code Long.MIN_VALUE}. A forecast
+   * counts only with the time of its flush.
    */
   long latestArrival();
 

@@ -227,6 +227,40 @@ final class LoneHostTimeTest extends LoneHost {
   }
 
   @Test
+  void anUpgradeWithOnlyADroppedTableKeepsIt() {
+    run("ALTER DATABASE south SET (undrop_window = '1 hour')", "DROP TABLE t");
+    run("DROP DATABASE " + Stage.DATABASE);
+    awaitUpkeep();
+    upgrade(YEAR);
+    awaitUpkeep();
+    run("UNDROP TABLE t");
+    assertThat(count("t")).isEqualTo(30);
+  }
+
+  @Test
+  void anUnflushedForecastVouchesForNoClock() {
+    awaitUpkeep();
+    stage.cluster.setFlushAge(Duration.ofHours(1));
+    restartAhead(Duration.ZERO);
+    run(
+        "CREATE TABLE f (time TIMESTAMPTZ PRIMARY KEY)",
+        "INSERT INTO f VALUES (now() + INTERVAL '20 days')");
+    upgrade(YEAR);
+    awaitUpkeep();
+    assertThat(count("t")).isEqualTo(30);
+  }
+
+  @Test
+  void aSecondHostOutvotesAFastClockThatNoTableWentBy() {
+    run("DROP TABLE t PURGE", "DROP DATABASE " + Stage.DATABASE);
+    restartAhead(YEAR);
+    addGatewayOnAnotherHost(Duration.ZERO);
+    run(tableWithTtl("30 days"));
+    String line = "t,k=b n=0i " + stage.world.wallNanos();
+    assertThat(stage.await(client.write(DATABASE, line)).error()).isEmpty();
+  }
+
+  @Test
   void aSecondHostEndsNoWindowEarly() {
     run("ALTER DATABASE south SET (undrop_window = '1 hour')");
     restartAhead(WEEKEND);

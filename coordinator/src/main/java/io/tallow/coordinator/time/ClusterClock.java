@@ -64,6 +64,9 @@ public final class ClusterClock {
     long now = loop.nanoTime();
     ClusterTime last = time.after(now - readAt);
     readAt = now;
+    if (!hasTables()) {
+      clocks.forgetReached();
+    }
     long agreed = isOnOneHost.get() ? Probe.UNKNOWN_TIME : clocks.amongHosts().earliest();
     time = isOnOneHost.get() ? alone(last, now) : amongHosts(last, agreed);
     if (!isOnOneHost.get() && agreed == Probe.UNKNOWN_TIME) {
@@ -139,14 +142,15 @@ public final class ClusterClock {
   }
 
   /**
-   * Starts from the latest time that the regions' data shows, or without any from the clock. A
-   * later change may have been a correction that passed over expired rows, so those must stay
-   * hidden.
+   * Starts from the latest time that the regions' data shows, or else from the last change. A later
+   * change may have been a correction that passed over expired rows, so those must stay hidden.
    */
   public void startFromRows(long lastChangeNanos) {
     long wall = loop.wallNanos();
-    long byRows = hasHeardOfRows() ? Math.min(latestOfNodes, wall) : wall;
-    startFrom(ClusterTime.guessedAt(byRows, Math.min(lastChangeNanos, wall)));
+    long changed = Math.min(lastChangeNanos, wall);
+    long otherwise = changed == Probe.UNKNOWN_TIME ? wall : changed;
+    long certain = hasHeardOfRows() ? Math.min(latestOfNodes, wall) : otherwise;
+    startFrom(ClusterTime.guessedAt(certain, changed));
   }
 
   /** Believes a lone host's clock, if that still reads about as the operator has seen it. */

@@ -61,6 +61,11 @@ public final class HostClocks {
     reached = Math.max(reached, nanos);
   }
 
+  /** For when nothing can have expired by it, as by the wrong clock of a cluster's first host. */
+  void forgetReached() {
+    reached = Long.MIN_VALUE;
+  }
+
   /** It is unknown until another host has answered. While none does, the last time runs on. */
   Range amongHosts() {
     long now = loop.nanoTime();

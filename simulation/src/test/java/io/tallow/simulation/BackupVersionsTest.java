@@ -41,10 +41,15 @@ final class BackupVersionsTest extends SqlStage {
     assertThat(older.run(restore()).failure()).isNull();
 
     for (String table : new String[] {"t", "v"}) {
-      assertThat(reader.decide("copy", "SELECT count(*), sum(n)::bigint FROM " + table).rows().rows())
+      assertThat(
+              reader.decide("copy", "SELECT count(*), sum(n)::bigint FROM " + table).rows().rows())
           .hasToString("[[100, 5050]]");
     }
-    assertThat(reader.decide("copy", "INSERT INTO first (name) VALUES ('a') RETURNING id").rows().rows())
+    assertThat(
+            reader
+                .decide("copy", "INSERT INTO first (name) VALUES ('a') RETURNING id")
+                .rows()
+                .rows())
         .hasToString("[[1000]]");
     assertThat(older.state().version()).isEqualTo(5);
   }
@@ -59,9 +64,7 @@ final class BackupVersionsTest extends SqlStage {
     older.until(
         "its end", () -> older.ledger().result(id) != null || older.isAt("restore", "copy"));
 
-    assertThat(older.ledger().result(id))
-        .asString()
-        .contains("needs cluster version", "--turn-on");
+    assertThat(older.ledger().result(id)).asString().contains("needs cluster version", "--turn-on");
     assertThat(older.state().catalog().findDatabase("copy")).isNull();
     older.settle();
   }
@@ -74,7 +77,11 @@ final class BackupVersionsTest extends SqlStage {
   private void raiseTheFormatOfTheManifest() throws IOException {
     Path manifest;
     try (Stream<Path> files = Files.walk(folder.resolve("data/regions"))) {
-      manifest = files.filter(Files::isRegularFile).max(Comparator.comparingLong(BackupVersionsTest::sequenceOf)).orElseThrow();
+      manifest =
+          files
+              .filter(Files::isRegularFile)
+              .max(Comparator.comparingLong(BackupVersionsTest::sequenceOf))
+              .orElseThrow();
     }
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(manifest));
     bytes.put(0, (byte) (ManifestVersions.VERSION_WITH_SECTIONS + 1));

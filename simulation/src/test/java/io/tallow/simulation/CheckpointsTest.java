@@ -14,6 +14,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.StorageRequest.RegionStatus;
+import io.tallow.wire.simulated.Machine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -243,6 +244,46 @@ final class CheckpointsTest extends SqlStage {
     assertThat(stage.run(new Operation.Backup(Stage.DATABASE, folder.toString())).failure())
         .asString()
         .contains("a copy of this cluster");
+  }
+
+  /** The records keep that stamp until their regions have flushed. */
+  @Test
+  void afterARestartItHoldsTheRowsThatWereLoggedUnderSuchAStamp() {
+    writeUnderAStampFromAnotherHistory();
+
+    stage.cluster.machines().forEach(Machine::kill);
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    assertThat(count("t")).isEqualTo(10);
+    beginAndHold(RegionRequest.Rebuild.class);
+
+    finishAndRestore(null);
+    assertThat(inCopy(SUMS + "t")).isEqualTo("[[10, 55]]");
+  }
+
+  /** It takes its checkpoint while the regions still have their former owners. */
+  @Test
+  void oneThatRunsThroughTheRestartFindsTheStampInTheLog() {
+    writeUnderAStampFromAnotherHistory();
+    List<Machine> all = stage.cluster.machines();
+    stage.atCommit(() -> stage.isAt("backup", "copy"), () -> all.forEach(Machine::kill));
+    stage.start(new Operation.Backup(DATABASE, folder.toString()));
+    stage.until("its start", () -> all.stream().noneMatch(Machine::isRunning));
+    backup = stage.running("backup").id();
+
+    all.forEach(stage.cluster::bootIfDown);
+
+    stage.until("the backup", () -> stage.ledger().result(backup) != null);
+    assertThat(stage.ledger().result(backup).failure())
+        .asString()
+        .contains("a copy of this cluster");
+  }
+
+  private void writeUnderAStampFromAnotherHistory() {
+    run(tableWithTtl("none"));
+    long ahead = stage.state().index() + 1000;
+    stage.stamps.committedElsewhere(ahead);
+    stage.cluster.machines(Role.STORAGE).forEach(node -> node.stamp().hear(ahead));
+    run(days(1, 10));
   }
 
   private void plant(Fault fault) {

@@ -62,6 +62,7 @@ final class Stage {
   final SimulatedCluster cluster;
   final RowClient client;
   final Invariant.Violations violations;
+  final StampChecks stamps;
 
   /** The node that owned the first region of {@code fleet} at the start, and another one. */
   final String firstOwner;
@@ -92,7 +93,7 @@ final class Stage {
       cluster.setFlushAge(flushAge);
     }
     client = new RowClient(world, violations, new RowHistory(world, violations, catalog));
-    var stamps = new StampChecks(violations, cluster);
+    stamps = new StampChecks(violations, cluster);
     cluster.watchLogs(stamps::logged);
     world.links().observeWith((_, request, reply, _) -> stamps.answered(request, reply));
     consensus.afterEachCommit(() -> {

@@ -37,6 +37,11 @@ final class StampChecks {
     }
   }
 
+  /** For a test in which nodes hear from another history of the cluster. */
+  void committedElsewhere(long index) {
+    mostCommitted = Math.max(mostCommitted, index);
+  }
+
   void answered(Request<?> request, Object reply) {
     long lease =
         switch (request) {

@@ -117,7 +117,7 @@ final class CheckpointCopy {
       throw new TallowException(
           ErrorCode.INVALID_VALUE,
           "a node has heard from a copy of this cluster that is further on, so the backup could miss"
-              + " rows; keep the copy apart, restart all nodes, and run it again");
+              + " rows; keep the copy apart, stop all nodes at once, start them, and run it again");
     }
     int regions = attempt.checkpoint.sources().size();
     if (!attempt.toRebuild.isEmpty()) {

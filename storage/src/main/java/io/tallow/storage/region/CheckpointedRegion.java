@@ -112,11 +112,22 @@ public final class CheckpointedRegion implements RegionObjects {
         .thenCompose(page ->
             apply(
                     store,
-                    page.payloads().stream()
-                        .filter(payload -> Change.stampOf(payload) < source.stamp())
-                        .toList())
+                    page.payloads().stream().filter(payload -> belongs(span, payload)).toList())
                 .thenCompose(done -> crowdsOutWrites(store) ? flush(store) : completedFuture(done))
                 .thenCompose(_ -> replay(store, page.rest())));
+  }
+
+  /**
+   * An earlier owner's log had ended before the checkpoint, whatever its stamps say. Other stamps
+   * are passed on, so that the leader hears of one that is ahead of its catalog.
+   */
+  private boolean belongs(LogSpan span, byte[] payload) {
+    if (span.epoch() < source.epoch()) {
+      return true;
+    }
+    long stamp = Change.stampOf(payload);
+    services.network().stamp().hear(stamp);
+    return stamp < source.stamp();
   }
 
   /** Its rows count among the node's, which refuses writes at a limit. */

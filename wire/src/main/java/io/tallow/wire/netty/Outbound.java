@@ -236,7 +236,8 @@ final class Outbound extends Link {
             .connect(host, peer.port());
     connecting.addListener(result -> {
       if (!result.isSuccess()) {
-        close(isRefusal(result.cause()) ? Kind.REFUSED : Kind.UNSENT);
+        // If no socket could be made, Netty calls this on a thread of its own.
+        loop.execute(() -> close(isRefusal(result.cause()) ? Kind.REFUSED : Kind.UNSENT));
       }
     });
   }

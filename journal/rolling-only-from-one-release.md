@@ -24,6 +24,9 @@ Both greet with versions 2 to 5, and neither says its release anywhere. Both are
 The roll, `cluster restart` and a folder's first start on this release ask every node. The leader asks each node without version 6 before it joins, and all of them when it takes office.
 A gateway of 0.5.0 that starts afterwards is refused as a member, but can still fetch the catalog: that request names no node, and is the same as 0.5.1's. This remains.
 
+A folder at first noted the check as passed when no coordinator answered. So a node that started before coordinators of 0.5.0 served under them, and a refused full stop switched the check off for good.
+Such a node now checks once it is ready, and stops if it must. It does not check at every start, since one stray old node would then keep every restarted node down.
+
 ### Proving that no older node runs
 
 | Option | Against it |

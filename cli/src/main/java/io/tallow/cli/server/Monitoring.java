@@ -2,11 +2,14 @@ package io.tallow.cli.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tallow.client.Pause;
 import io.tallow.wire.Metric;
 import io.tallow.wire.netty.Costs;
 import io.tallow.wire.netty.StatusPage;
 import io.tallow.wire.netty.Transport;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +20,7 @@ import java.util.function.Function;
 /** Serves {@code /ready} and {@code /metrics} for the nodes of this process. */
 final class Monitoring {
   private static final int PATIENCE_SECONDS = 5;
+  private static final Duration READY_PAUSE = Duration.ofMillis(200);
 
   private final Path folder;
   private volatile List<RunningNode> nodes = List.of();
@@ -31,6 +35,16 @@ final class Monitoring {
 
   void watch(List<RunningNode> started) {
     nodes = started;
+  }
+
+  void awaitReady() throws IOException {
+    while (!nodes.stream().allMatch(Monitoring::isReady)) {
+      Pause.sleep(READY_PAUSE);
+    }
+  }
+
+  private static boolean isReady(RunningNode node) {
+    return CompletableFuture.supplyAsync(node.ready()::getAsBoolean, node.loop()).join();
   }
 
   private boolean isReady() throws InterruptedException, ExecutionException, TimeoutException {

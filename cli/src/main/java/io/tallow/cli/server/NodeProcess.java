@@ -1,5 +1,6 @@
 package io.tallow.cli.server;
 
+import io.tallow.client.Pause;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
@@ -75,9 +76,9 @@ final class NodeProcess {
 
     String clusterId =
         stored.isPresent() ? stored.get() : whole ? ClusterIds.random() : learnClusterId(ids, loop);
-    if (!whole && !folder.hasJoinedAtThisVersion()) {
-      checkUpgrade(ids, clusterId, coordinators);
-    }
+    // It can take seconds, so a folder has it done only until it has passed on this release.
+    boolean isChecked =
+        whole || folder.hasJoinedAtThisVersion() || checkUpgrade(ids, clusterId, coordinators);
     if (stored.isEmpty()) {
       folder.label(clusterId);
     }
@@ -111,6 +112,9 @@ final class NodeProcess {
               failure.complete(OwnAddress.taken(self.address()));
             }
           });
+      if (!isChecked) {
+        Thread.startVirtualThread(() -> checkUpgradeOnceReady(ids, clusterId, coordinators));
+      }
       refuseIfForeign(clusterId, ids.ask().orElse(clusterId));
     }
     LOG.info(
@@ -121,15 +125,35 @@ final class NodeProcess {
         options.network.port());
   }
 
-  /** It can take seconds, so a folder has it done only at its first start on a release. */
-  private void checkUpgrade(ClusterIds ids, String clusterId, List<Address> coordinators)
+  /** Gives false if no coordinator of an earlier release answers, which proves nothing yet. */
+  private boolean checkUpgrade(ClusterIds ids, String clusterId, List<Address> coordinators)
       throws IOException {
-    if (ids.hasOlderCoordinator(clusterId)) {
-      try (var client = new NodeClient(coordinators, options.shared.nodeCredentials())) {
-        UpgradeCheck.run(client, coordinators);
-      }
+    if (!ids.hasOlderCoordinator(clusterId)) {
+      return false;
+    }
+    try (var client = new NodeClient(coordinators, options.shared.nodeCredentials())) {
+      UpgradeCheck.run(client, coordinators);
     }
     folder.noteJoining();
+    return true;
+  }
+
+  /** Older coordinators may start after this node, or come back after a refused full stop. */
+  private void checkUpgradeOnceReady(ClusterIds ids, String clusterId, List<Address> coordinators) {
+    try {
+      monitoring.awaitReady();
+      if (options.role.isVoter() && transport.olderPeer().isEmpty()) {
+        // A follower is ready while its leader still listens for older nodes.
+        Pause.sleep(Duration.ofSeconds(5));
+      }
+      if (transport.olderPeer().isEmpty()) {
+        folder.noteJoining();
+      } else {
+        var _ = checkUpgrade(ids, clusterId, coordinators);
+      }
+    } catch (IOException refused) {
+      failure.complete(refused);
+    }
   }
 
   private String learnClusterId(ClusterIds ids, NettyLoop loop) throws IOException {

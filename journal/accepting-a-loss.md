@@ -38,6 +38,11 @@ Three changes leave values under a column's id that its earlier definition misre
 A flush after the drop had left out a value that was written *before* the older folder, and an older object showed the value that it had overwritten. So the column is dropped again.
 That also made the mark simpler: it lists the present columns, at 2 or 3 bytes for a plain one, and the next id.
 
+**We then missed the columns that a change adds.** `INTEGER` to `DOUBLE PRECISION` hides the field behind a new id, and a default can be stored in a hidden column. Both were taken for lost additions.
+An outside test found that a row which had been `(1, 'old')` and then `(2.5, 'new')` read `(1, 'new')`, and that new rows read a default which they never had. The mark now says which hidden column a field reads, and the salvage puts those columns back under their lost ids.
+A mark of 0.5.1 shows only that an unknown id stores NULL, so its table is refused.
+A row that is only in the log lacks the value. If it would read a constant default instead, the replay leaves it out. Leaving out every row with an unknown id would lose rows from before the older folder, whose column was dropped, so the table records where the lost ids begin.
+
 A view that reads a changed column would have barred the change, so the lost history had dropped it. The salvage drops it again. 0.5.1 kept the view and left the field unmended.
 
 ## Data of earlier releases

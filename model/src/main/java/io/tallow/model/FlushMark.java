@@ -1,7 +1,9 @@
 package io.tallow.model;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
+import io.tallow.model.Declaration.Fallback;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
 import java.nio.ByteBuffer;
@@ -35,6 +37,15 @@ public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int ne
 
   private static final int STORES_NULL = 1;
   private static final int HAS_TYPE = 2;
+  private static final int OVER_DEFAULTS = 4;
+  private static final int OVER_FORMER_TYPE = 8;
+
+  /**
+   * How a field reads a hidden column where it has no value of its own.
+   *
+   * @param stored how the field itself is stored
+   */
+  public record Link(Fallback fallback, ColumnType stored) {}
 
   /**
    * All of a column's definition that can change under one id, and that its values depend on.
@@ -42,20 +53,40 @@ public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int ne
    * @param type a {@linkplain Declaration#ofType declaration of only a type}
    * @param storesNull whether it stores NULL as a reserved value
    */
-  public record Form(int id, Declaration type, boolean storesNull) {
+  public record Form(int id, Declaration type, boolean storesNull, @Nullable Link link) {
+    private static Form storingNull(int id) {
+      return new Form(id, Declaration.NONE, true, null);
+    }
+
     private static Form of(Column column) {
       Declaration declared = column.declaration();
+      Fallback fallback = declared.fallback();
+      boolean isLinked = fallback != null && fallback.source() != Fallback.Source.CONSTANT;
       return new Form(
-          column.id(), Declaration.NONE.withTypeOf(declared), declared.fallback() != null);
+          column.id(),
+          Declaration.NONE.withTypeOf(declared),
+          fallback != null,
+          isLinked ? new Link(requireNonNull(fallback), column.type()) : null);
+    }
+
+    public boolean isOver(Fallback.Source source) {
+      return link != null && link.fallback().source() == source;
     }
 
     private void writeTo(ByteSink sink) {
       boolean hasType = !type.equals(Declaration.NONE);
       sink.putUnsigned(id);
-      sink.putByte((storesNull ? STORES_NULL : 0) | (hasType ? HAS_TYPE : 0));
+      sink.putByte(
+          (storesNull ? STORES_NULL : 0)
+              | (hasType ? HAS_TYPE : 0)
+              | (isOver(Fallback.Source.DEFAULTS) ? OVER_DEFAULTS : 0)
+              | (isOver(Fallback.Source.FORMER_TYPE) ? OVER_FORMER_TYPE : 0));
+      if (link != null) {
+        sink.putUnsigned(link.fallback().columnId());
+        writeName(link.stored().name(), sink);
+      }
       if (hasType) {
-        byte[] name = type.type() == null ? new byte[0] : type.type().name().getBytes(US_ASCII);
-        sink.putSized(name, 0, name.length);
+        writeName(type.type() == null ? "" : type.type().name(), sink);
         sink.putUnsigned(type.length());
         sink.putSigned(type.scale());
       }
@@ -64,17 +95,33 @@ public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int ne
     private static Form readFrom(ByteSource source) {
       int id = source.getCount();
       int flags = source.getByte();
+      Link link = null;
+      if ((flags & (OVER_DEFAULTS | OVER_FORMER_TYPE)) != 0) {
+        Fallback.Source kind =
+            (flags & OVER_DEFAULTS) != 0 ? Fallback.Source.DEFAULTS : Fallback.Source.FORMER_TYPE;
+        link =
+            new Link(
+                new Fallback(kind, source.getCount(), null), ColumnType.valueOf(readName(source)));
+      }
       Declaration type =
           (flags & HAS_TYPE) == 0
               ? Declaration.NONE
               : Declaration.ofType(readType(source), source.getCount(), (int) source.getSigned());
-      return new Form(id, type, (flags & STORES_NULL) != 0);
+      return new Form(id, type, (flags & STORES_NULL) != 0, link);
     }
 
     private static Declaration.@Nullable Type readType(ByteSource source) {
-      int length = source.getCount();
-      String name = new String(source.array(), source.skip(length), length, US_ASCII);
+      String name = readName(source);
       return name.isEmpty() ? null : Declaration.Type.valueOf(name);
+    }
+
+    private static void writeName(String name, ByteSink sink) {
+      sink.putSized(name.getBytes(US_ASCII), 0, name.length());
+    }
+
+    private static String readName(ByteSource source) {
+      int length = source.getCount();
+      return new String(source.array(), source.skip(length), length, US_ASCII);
     }
   }
 
@@ -97,7 +144,7 @@ public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int ne
     List<Form> fields =
         Stream.concat(under(table).columns.stream(), columns.stream())
             .filter(Form::storesNull)
-            .map(form -> new Form(form.id(), Declaration.NONE, true))
+            .map(form -> Form.storingNull(form.id()))
             .distinct()
             .limit(TableSchema.MOST_COLUMNS)
             .toList();
@@ -120,7 +167,7 @@ public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int ne
       }
     } else {
       while (bytes.position() < end) {
-        columns.add(new Form(bytes.getInt(), Declaration.NONE, true));
+        columns.add(Form.storingNull(bytes.getInt()));
       }
     }
     bytes.position(end + Long.BYTES);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     generated until the column is restarted.
  * @param ttlOrigin null if no TTL was set, or if it was set before origins were recorded. It is a
  *     hint, so that a backup which has it restores at any cluster version.
+ * @param firstLostId 0, or the first column id that a salvage knew nothing about
  */
 @Since(5)
 public record TableDeclaration(
@@ -21,9 +22,10 @@ public record TableDeclaration(
     List<Index> indexes,
     long lastSerial,
     @Since(value = 5, hint = true) boolean serialInDoubt,
-    @Since(value = 6, hint = true) @Nullable TtlOrigin ttlOrigin) {
+    @Since(value = 6, hint = true) @Nullable TtlOrigin ttlOrigin,
+    @Since(value = 6, hint = true) int firstLostId) {
   public static final TableDeclaration NONE =
-      new TableDeclaration(null, null, List.of(), 0, false, null);
+      new TableDeclaration(null, null, List.of(), 0, false, null, 0);
   public static final int MOST_INDEXES = 32;
 
   /**
@@ -35,32 +37,48 @@ public record TableDeclaration(
   public record Index(String name, List<Integer> columnIds, boolean unique, boolean constraint) {}
 
   public TableDeclaration withComment(@Nullable String text) {
-    return new TableDeclaration(text, keyName, indexes, lastSerial, serialInDoubt, ttlOrigin);
+    return new TableDeclaration(
+        text, keyName, indexes, lastSerial, serialInDoubt, ttlOrigin, firstLostId);
   }
 
   public TableDeclaration withKeyName(@Nullable String name) {
-    return new TableDeclaration(comment, name, indexes, lastSerial, serialInDoubt, ttlOrigin);
+    return new TableDeclaration(
+        comment, name, indexes, lastSerial, serialInDoubt, ttlOrigin, firstLostId);
   }
 
   public TableDeclaration withIndexes(List<Index> others) {
-    return new TableDeclaration(comment, keyName, others, lastSerial, serialInDoubt, ttlOrigin);
+    return new TableDeclaration(
+        comment, keyName, others, lastSerial, serialInDoubt, ttlOrigin, firstLostId);
   }
 
   public TableDeclaration withSerialPast(long value) {
     return new TableDeclaration(
-        comment, keyName, indexes, Math.max(lastSerial, value), serialInDoubt, ttlOrigin);
+        comment,
+        keyName,
+        indexes,
+        Math.max(lastSerial, value),
+        serialInDoubt,
+        ttlOrigin,
+        firstLostId);
   }
 
   public TableDeclaration withNextSerial(long next) {
-    return new TableDeclaration(comment, keyName, indexes, next - 1, false, ttlOrigin);
+    return new TableDeclaration(comment, keyName, indexes, next - 1, false, ttlOrigin, firstLostId);
   }
 
   public TableDeclaration withSerialInDoubt() {
-    return new TableDeclaration(comment, keyName, indexes, lastSerial, true, ttlOrigin);
+    return new TableDeclaration(
+        comment, keyName, indexes, lastSerial, true, ttlOrigin, firstLostId);
   }
 
   public TableDeclaration withTtlOrigin(@Nullable TtlOrigin origin) {
-    return new TableDeclaration(comment, keyName, indexes, lastSerial, serialInDoubt, origin);
+    return new TableDeclaration(
+        comment, keyName, indexes, lastSerial, serialInDoubt, origin, firstLostId);
+  }
+
+  public TableDeclaration withFirstLostId(int id) {
+    return new TableDeclaration(
+        comment, keyName, indexes, lastSerial, serialInDoubt, ttlOrigin, id);
   }
 
   public @Nullable Index index(String name) {

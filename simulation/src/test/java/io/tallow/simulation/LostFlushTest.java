@@ -247,6 +247,93 @@ final class LostFlushTest {
     assertThat(typeOf("logged", "n")).isEqualTo("[[" + before + "]]");
   }
 
+  /** Such a type puts later values in a new column. Without it, rows would mix old and new ones. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INTEGER           | DOUBLE PRECISION | 2.5   | double precision
+          BIGINT NOT NULL   | TEXT             | word  | text
+          INTEGER DEFAULT 4 | DOUBLE PRECISION | 2.5   | double precision
+          NUMERIC(3)        | NUMERIC          | 2.125 | numeric
+          """)
+  void aWiderTypeThatIsStoredAnotherWayComesBackToo(
+      String type, String wider, String value, String shown) throws IOException {
+    start(Duration.ofHours(1), 6);
+    sql("CREATE TABLE t (id TEXT PRIMARY KEY, n %s, note TEXT)".formatted(type));
+    sql("CREATE VIEW v AS SELECT n FROM t");
+    sql("INSERT INTO t VALUES ('a', 1, 'old'), ('b', 3, 'old')");
+    lose(
+        stage.consensus.rollBackLater(),
+        "DROP VIEW v",
+        "ALTER TABLE t ALTER n TYPE " + wider,
+        "INSERT INTO t VALUES ('c', '%s', 'new')".formatted(value),
+        "UPDATE t SET n = '%s', note = 'new' WHERE id = 'a'".formatted(value));
+
+    assertThat(sql("SELECT id, n::text, note FROM t ORDER BY id"))
+        .isEqualTo("[[a, %s, new], [b, 3, old], [c, %s, new]]".formatted(value, value));
+    assertThat(typeOf("t", "n")).isEqualTo("[[" + shown + "]]");
+    assertThat(client.decide(DATABASE, "SELECT * FROM v").error()).contains("does not exist");
+  }
+
+  @Test
+  void beforeVersion6SuchATableIsRefused() throws IOException {
+    start(Duration.ofHours(1), 5);
+    sql("CREATE TABLE t (id TEXT PRIMARY KEY, n BIGINT, note TEXT)");
+    sql("INSERT INTO t VALUES ('a', 1, 'old')");
+    lose(
+        stage.consensus.rollBackLater(),
+        "ALTER TABLE t ALTER n TYPE TEXT",
+        "UPDATE t SET n = 'word', note = 'new'");
+
+    assertRefused("t");
+  }
+
+  /** Each default is stored in a hidden column, and the first also stands for rows without one. */
+  @Test
+  void aRowKeepsTheLostDefaultThatItWasGiven() throws IOException {
+    start(Duration.ofHours(1), 6);
+    sql("CREATE TABLE t (id TEXT PRIMARY KEY, note TEXT)");
+    sql("INSERT INTO t VALUES ('a', 'old')");
+    sql("ALTER TABLE t ADD n INTEGER DEFAULT 4");
+    lose(
+        stage.consensus.rollBackLater(),
+        "ALTER TABLE t ALTER n SET DEFAULT 5",
+        "INSERT INTO t (id) VALUES ('b')",
+        "ALTER TABLE t ALTER n TYPE DOUBLE PRECISION",
+        "ALTER TABLE t ALTER n SET DEFAULT 6.5",
+        "INSERT INTO t (id) VALUES ('c')",
+        "ALTER TABLE t ALTER n TYPE TEXT",
+        "INSERT INTO t (id, n) VALUES ('d', 'word'), ('e', NULL)",
+        "UPDATE t SET note = 'new'");
+
+    sql("INSERT INTO t (id) VALUES ('f')");
+    assertThat(sql("SELECT n FROM t ORDER BY id"))
+        .isEqualTo("[[4], [5], [6.5], [word], [null], [4]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET DEFAULT 5", "TYPE TEXT"})
+  void aRowThatIsOnlyLoggedShowsNoDefaultThatItNeverHad(String change) throws IOException {
+    start(Duration.ofHours(1), 6);
+    sql("CREATE TABLE t (id TEXT PRIMARY KEY, dropped TEXT)");
+    sql("INSERT INTO t VALUES ('a', 'logged')");
+    sql("ALTER TABLE t ADD n INTEGER DEFAULT 4, ADD last TEXT");
+    sql("INSERT INTO t (id, last) VALUES ('b', 'logged')");
+    sql("ALTER TABLE t DROP dropped, DROP last");
+    lose(
+        stage.consensus.rollBackLater(),
+        "INSERT INTO t VALUES ('c', 3)",
+        "ALTER TABLE t ALTER n " + change,
+        change.startsWith("SET")
+            ? "INSERT INTO t (id) VALUES ('d')"
+            : "INSERT INTO t VALUES ('d', '5')");
+
+    assertThat(sql("SELECT * FROM t ORDER BY id"))
+        .isIn("[[a, 4], [b, 4], [c, 3]]", "[[a, 4], [b, 4], [c, 3], [d, 5]]");
+  }
+
   /** The flush after the drop leaves out the 2, and an older object still has the 1. */
   @Test
   void aDroppedFieldDoesNotComeBackWithAnOverwrittenValue() throws IOException {

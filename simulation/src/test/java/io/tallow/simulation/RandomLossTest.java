@@ -27,22 +27,38 @@ import org.slf4j.LoggerFactory;
 final class RandomLossTest {
   private static final String DATABASE = "south";
   private static final String TIME = "'2020-01-01'";
-  private static final List<String> TYPES = List.of("smallint", "integer", "bigint");
-  private static final List<Long> LEAST_OF_TYPE = List.of(0L, 100_000L, 5_000_000_000L);
+  private static final List<String> TYPES =
+      List.of("smallint", "integer", "bigint", "double precision", "text");
+  private static final List<Long> LEAST_OF_TYPE =
+      List.of(0L, 100_000L, 5_000_000_000L, 6_000_000_000L, 7_000_000_000L);
+
+  /** Up to this type, a widening keeps the column's id. */
+  private static final int BIGINT = 2;
+
   private static final String NULL = "null";
   private static final String ABSENT = "absent";
 
   @Test
   void onlyWhatWasWrittenSinceIsLost() {
     assertThat(
-            SimulationTest.failuresOf(SimulationTest.seeds("1-30"), seed -> new Run(seed).check()))
+            SimulationTest.failuresOf(
+                SimulationTest.seeds("1-30"), seed -> new Run(seed, 0, BIGINT).check()))
+        .isEmpty();
+  }
+
+  @Test
+  void alsoWhereAWiderTypeIsStoredAnotherWay() {
+    assertThat(
+            SimulationTest.failuresOf(
+                SimulationTest.seeds("1-20"),
+                seed -> new Run(seed, BIGINT, TYPES.size() - 1).check()))
         .isEmpty();
   }
 
   /** Its owner ran on, and deleted an uncommitted manifest that the salvage had adopted. */
   @Test
   void aSeedThatOnceFailed() {
-    assertThat(SimulationTest.failureOf(460, seed -> new Run(seed).check())).isEmpty();
+    assertThat(SimulationTest.failureOf(460, seed -> new Run(seed, 0, BIGINT).check())).isEmpty();
   }
 
   private static final class Run {
@@ -54,13 +70,16 @@ final class RandomLossTest {
     /** What each key that the lost half wrote has had since the copy. */
     final Map<String, Set<String>> had = new HashMap<>();
 
+    final int lastType;
     int type;
     int values;
     boolean hasView = true;
     boolean hasColumn = true;
     boolean isCopied;
 
-    Run(long seed) {
+    Run(long seed, int firstType, int lastType) {
+      this.lastType = lastType;
+      type = firstType;
       Duration flushAge = Duration.ofSeconds(List.of(2, 15, 3600).get((int) (seed % 3)));
       stage =
           new Stage(seed, flushAge, seed % 2 == 0 ? SimulatedCluster::keepOneCoordinator : _ -> {});
@@ -68,7 +87,9 @@ final class RandomLossTest {
       client = new TextClient(stage.world, stage.cluster);
       random = stage.world.random();
       client.decide(null, "CREATE DATABASE south WITH (regions = 2)");
-      sql("CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n SMALLINT, m BIGINT, PRIMARY KEY (k, time))");
+      sql(
+          "CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n %s, m BIGINT, PRIMARY KEY (k, time))"
+              .formatted(TYPES.get(type)));
       sql(SqlStage.viewWithTtl("none"));
     }
 
@@ -91,6 +112,17 @@ final class RandomLossTest {
         assertThat(sql("SELECT m FROM t")).allMatch(row -> row.equals(List.of(1L)));
         return "the column is dropped again";
       }
+      String declared =
+          sql("SELECT data_type FROM information_schema.columns WHERE table_name = 't' AND column_name = 'n'")
+              .getFirst()
+              .getFirst()
+              .toString();
+      if (type > BIGINT && TYPES.indexOf(declared) < type) {
+        // No flush has shown the last type, so a new row lacks the value that was logged under it.
+        had.values().stream()
+            .filter(values -> values.contains(ABSENT))
+            .forEach(values -> values.add(NULL));
+      }
       Map<String, String> found = read();
       for (int i = 0; i < 8; i++) {
         String key = "k" + i;
@@ -98,12 +130,8 @@ final class RandomLossTest {
             .as(key)
             .isIn(had.getOrDefault(key, Set.of(rows.getOrDefault(key, ABSENT))));
       }
-      String declared =
-          sql("SELECT data_type FROM information_schema.columns WHERE table_name = 't' AND column_name = 'n'")
-              .getFirst()
-              .getFirst()
-              .toString();
-      assertThat(sql("SELECT n::bigint::" + declared + " FROM t")).hasSize(found.size());
+      assertThat(sql("SELECT n::double precision::bigint::" + declared + " FROM t"))
+          .hasSize(found.size());
       if (client.decide(DATABASE, "SELECT * FROM v").succeeded()) {
         assertThat(sql("SELECT k, n::bigint FROM v ORDER BY k"))
             .isEqualTo(sql("SELECT k, n::bigint FROM t ORDER BY k"));
@@ -134,7 +162,7 @@ final class RandomLossTest {
           correct(key, value, "UPDATE t SET n = " + value);
         }
         case 3 -> {
-          type = Math.min(type + 1, TYPES.size() - 1);
+          type = Math.min(type + 1, lastType);
           alter("ALTER n TYPE " + TYPES.get(type));
         }
         case 4 -> alter("ALTER n SET DEFAULT 7");
@@ -204,7 +232,7 @@ final class RandomLossTest {
 
     Map<String, String> read() {
       Map<String, String> found = new TreeMap<>();
-      for (List<Object> row : sql("SELECT k, n FROM t")) {
+      for (List<Object> row : sql("SELECT k, n::double precision::bigint FROM t")) {
         assertThat(found.put(row.getFirst().toString(), String.valueOf(row.getLast()))).isNull();
       }
       return found;

@@ -55,6 +55,7 @@ public final class Salvage {
   private final ClusterState state;
   private final Map<String, Stock> stocks = new HashMap<>();
   private final Map<Long, HeldFolder> folders = new TreeMap<>();
+  private final Map<Long, Integer> knownColumnIds = new HashMap<>();
   private final Set<String> gaps = new TreeSet<>();
 
   /** Releases before 0.5.1 could split without a note, and drop a field that no mark lists. */
@@ -96,6 +97,10 @@ public final class Salvage {
 
   /** The flushes, trims and splits of the lost history, as far as they show. */
   public List<Change> changes() {
+    state
+        .catalog()
+        .tables()
+        .forEach(table -> knownColumnIds.put(table.id(), table.schema().nextColumnId()));
     List<Change> changes = new ArrayList<>();
     Map<Long, Long> firstEntries = new HashMap<>();
     for (Lease lease : state.leases().all()) {
@@ -146,7 +151,8 @@ public final class Salvage {
 
   /** What a table needs to read its salvaged rows. Call it after applying {@link #changes}. */
   public List<Change> changesOf(Table table) {
-    return new SalvagedTables(state, id -> folder(id).mark()).changesOf(table);
+    return new SalvagedTables(state, id -> folder(id).mark())
+        .changesOf(table, knownColumnIds.getOrDefault(table.id(), 0));
   }
 
   static Change refusalOf(long regionId) {

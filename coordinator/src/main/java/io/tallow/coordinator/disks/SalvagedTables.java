@@ -13,6 +13,7 @@ import io.tallow.model.draft.DraftTable;
 import io.tallow.model.draft.LostColumns;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -41,11 +42,14 @@ final class SalvagedTables {
     this.markOfRegion = markOfRegion;
   }
 
-  List<Change> changesOf(Table table) {
+  /** {@code knownIds} is the table's next column id in the older catalog. */
+  List<Change> changesOf(Table table, int knownIds) {
     TableSchema old = table.schema();
     TableSchema changed = old;
     List<Change> changes = new ArrayList<>();
+    int firstLostId = knownIds;
     for (long regionId : regionsReadBy(table)) {
+      firstLostId = Math.max(firstLostId, markOfRegion.apply(regionId).nextColumnId());
       try {
         changed = LostColumns.repeat(markOfRegion.apply(regionId), changed);
       } catch (TallowException tooWide) {
@@ -53,6 +57,7 @@ final class SalvagedTables {
         changes.add(Salvage.refusalOf(regionId));
       }
     }
+    changed = LostColumns.withFirstLostId(changed, firstLostId);
     if (changed.equals(old)) {
       return changes;
     }
@@ -81,6 +86,7 @@ final class SalvagedTables {
     return Stream.concat(Stream.of(table), truncated)
         .flatMap(each -> state.regions().ofTable(each.id()).stream())
         .map(region -> region.id())
+        .sorted(Comparator.comparingInt(id -> -markOfRegion.apply(id).nextColumnId()))
         .toList();
   }
 

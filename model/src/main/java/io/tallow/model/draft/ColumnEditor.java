@@ -1,5 +1,7 @@
 package io.tallow.model.draft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.Column;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
@@ -8,10 +10,12 @@ import io.tallow.model.Declaration;
 import io.tallow.model.Declaration.Fallback;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.FieldDefault;
+import io.tallow.model.FlushMark;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.ValueType;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -146,26 +150,79 @@ final class ColumnEditor {
       redeclare(old, declared);
       return;
     }
-    replace(old, old.withDeclaration(old.declaration().asHidden()));
-    rename(withId(old.id()), hiddenName(old.id()));
+    hide(old);
     redeclare(
         append(wanted),
         declared.withFallback(new Fallback(Fallback.Source.FORMER_TYPE, old.id(), null)));
+  }
+
+  private void hide(Column old) {
+    replace(old, old.withDeclaration(old.declaration().asHidden()));
+    rename(withId(old.id()), hiddenName(old.id()));
+  }
+
+  /**
+   * Hides a field behind the column that a lost widening made, and returns that column.
+   *
+   * @param lastType the field's own at that time
+   */
+  Column regainWider(Column old, Declaration lastType, FlushMark.Form wider) {
+    Declaration last = old.declaration().withTypeOf(lastType);
+    var _ = retypeDefaults(last);
+    replace(old, old.withDeclaration(last));
+    hide(withId(old.id()));
+    var former = new Fallback(Fallback.Source.FORMER_TYPE, old.id(), null);
+    return regain(
+        new Column(
+            wider.id(),
+            old.name(),
+            requireNonNull(wider.link()).stored(),
+            old.role(),
+            last.withTypeOf(wider.type()).withFallback(former)));
+  }
+
+  /** Gives a field the hidden column for its defaults that a lost change made, and returns it. */
+  Column regainDefaults(Column field, Fallback defaults) {
+    int id = defaults.columnId();
+    var _ =
+        regain(
+            new Column(
+                id, hiddenName(id), field.type(), field.role(), field.declaration().asHidden()));
+    replace(field, field.withDeclaration(field.declaration().withFallback(defaults)));
+    return withId(field.id());
+  }
+
+  private Column regain(Column column) {
+    claim(column.name());
+    Checks.checkCount("columns in a table", columns.size() + 1L, TableSchema.MOST_COLUMNS);
+    columns.add(column);
+    columns.sort(Comparator.comparingInt(Column::id));
+    return column;
   }
 
   /** Also gives a field the hidden column for its defaults, if it needs one from now on. */
   void redeclare(Column old, Declaration declared) {
     checkDefault(old.withDeclaration(declared));
     Fallback fallback = declared.fallback();
-    if (fallback != null && fallback.source() == Fallback.Source.DEFAULTS) {
-      Column defaults = withId(fallback.columnId());
-      replace(defaults, defaults.withDeclaration(defaults.declaration().withTypeOf(declared)));
-    } else if (old.role() == ColumnRole.FIELD && needsStoredDefaults(declared)) {
+    if (!retypeDefaults(declared)
+        && old.role() == ColumnRole.FIELD
+        && needsStoredDefaults(declared)) {
       fallback =
           new Fallback(
               Fallback.Source.DEFAULTS, addHidden(old.type(), old.role(), declared).id(), null);
     }
     replace(old, old.withDeclaration(declared.withFallback(fallback)));
+  }
+
+  /** Gives a field's hidden defaults its type, and says whether it has any. */
+  private boolean retypeDefaults(Declaration field) {
+    Fallback fallback = field.fallback();
+    if (fallback == null || fallback.source() != Fallback.Source.DEFAULTS) {
+      return false;
+    }
+    Column defaults = withId(fallback.columnId());
+    replace(defaults, defaults.withDeclaration(defaults.declaration().withTypeOf(field)));
+    return true;
   }
 
   private boolean needsStoredDefaults(Declaration declared) {

@@ -10,6 +10,7 @@ import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.batch.RowRules;
+import io.tallow.model.draft.LostColumns;
 import io.tallow.wire.ChangeId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -171,7 +172,7 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
                   column.id() == id
                       && !column.isHidden()
                       && column.declaration().fallback() == null));
-      return rules == null || rules.hasTypesOf(row);
+      return (rules == null || rules.hasTypesOf(row)) && !LostColumns.misreads(table, row);
     });
   }
 

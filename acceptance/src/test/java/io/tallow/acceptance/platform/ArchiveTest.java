@@ -102,6 +102,7 @@ class ArchiveTest {
             });
 
     assertThat(report).contains("storage-1", "runs at version " + newest);
+    assertThat(folder.resolve("all.log")).content().doesNotContain("cannot join");
   }
 
   @Test

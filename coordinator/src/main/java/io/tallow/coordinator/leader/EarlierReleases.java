@@ -8,6 +8,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.netty.Transport;
 import io.tallow.wire.peers.ReleaseQuestion;
 import io.tallow.wire.peers.ReleaseQuestion.Answer;
 import java.time.Duration;
@@ -41,7 +42,7 @@ final class EarlierReleases {
   void start() {
     for (Node node : state.nodes()) {
       VersionRange versions = state.versionsOf(node.identity());
-      if (versions != null && ReleaseQuestion.isNeededFor(versions)) {
+      if (versions != null && mayBeTooOld(node.identity(), versions)) {
         ask(node.identity());
       }
     }
@@ -56,7 +57,7 @@ final class EarlierReleases {
   }
 
   private void refuseUntilAnswered(NodeIdentity node, VersionRange versions) {
-    if (!ReleaseQuestion.isNeededFor(versions) || !versions.contains(state.version())) {
+    if (!mayBeTooOld(node, versions) || !versions.contains(state.version())) {
       return;
     }
     ask(node);
@@ -68,6 +69,12 @@ final class EarlierReleases {
           throw new TallowException(
               ErrorCode.NOT_LEADER, node.name() + " has not told its release");
     }
+  }
+
+  /** The nodes of a one-process server all run the leader's own release. */
+  private static boolean mayBeTooOld(NodeIdentity node, VersionRange versions) {
+    return ReleaseQuestion.isNeededFor(versions)
+        && !node.address().host().equals(Transport.IN_PROCESS);
   }
 
   private void ask(NodeIdentity node) {

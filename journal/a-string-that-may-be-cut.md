@@ -22,7 +22,8 @@ This is a cut line and a good one. It is also one valid line and a comment, and 
 **The rule.** A string is doubtful if it spans lines, and its last quote follows ` name=` or `,name=` and could close it. Every string's opening quote stands in such a place, so no cut string can end at another string unnoticed. The rule looks at no other quote.
 
 **The price.** A whole string that ends in this way is refused too, with the rest of its request. So are the lines after a cut, if the next string begins with a line break or otherwise looks like a line's end.
-The old signs saved most of those lines. Now the client gets a 400 that counts them, and a collector drops them. Base64 is not affected, since `AQ==` and a lone `AQE=` are no field's name.
+The old signs saved most of those lines. Now the client gets a 400 that counts them, and a collector drops them. Base64 is not affected, since `AQ==` and a lone `AQE=` are no field's name. An indented `AQE=` was refused at first, though no table's name precedes it.
+A last line such as `Authorization: Basic AQE=` is still refused. It is no valid line, but sparing it would let a cut string swallow lines up to a malformed one.
 An import of CSV sends such a text by `INSERT`, and an export as line protocol stops at it.
 
 **What cannot be seen.** A cut that leaves a valid body with one reading, as when the next quote ends a comment. That is like 123 cut to 12, and the guarantees state it.

@@ -109,10 +109,19 @@ final class TextScanner {
         return false;
       }
       if ((before == ' ' || before == ',' || before == '=') && bytes[position - 1] != '\\') {
-        return before != '=' && position < quote - 2;
+        return before != '=' && position < quote - 2 && !isIndentation(position);
       }
     }
     return false;
+  }
+
+  /** A field's name follows its table's, so a line's first word is none. */
+  private boolean isIndentation(int last) {
+    int position = last;
+    while (position > 0 && bytes[position] == ' ') {
+      position--;
+    }
+    return bytes[position] == '\n';
   }
 
   /** Gives {@code end} if there is none before it. */

@@ -143,7 +143,7 @@ class LineParserTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"AQ==", "AQE=", "two words=="})
+  @ValueSource(strings = {"AQ==", "AQE=", "two words==", " AQE=", "    AQE="})
   void aQuoteInACommentSaysNothingOfTheStringAbove(String end) {
     Parsed parsed = Parsed.of("m s=\"MIIB\n" + end + "\" 1\n# pipe of 5\"\nm s=\"ok\" 2\n");
 
@@ -166,6 +166,7 @@ class LineParserTest {
         "m s=\"\nlet x=\"",
         "other s=\" \nlet x=\" 6",
         "m s=\"\nlet x=\" 6\nm s=\"\nlet y=\" 7",
+        "  other  s=\"\n#4 is hot\"",
         "let x=\" 6"
       })
   void nothingIsStoredFromAStringThatEndsWhereAnotherCouldBegin(String later) {

@@ -15,6 +15,9 @@ The order dates the other rows only if it agrees with the stated ones.
 
 **Wrong guess.** That the JDK names summer and winter apart in every language. In German it calls New York `EST` all year.
 
+**A second outside test** found three faults in that fix. One odd cell, such as `n/a`, made a column of `CET` count again, so rows that 0.5.1 had dated rightly were an hour late. `dst_port` passed for a flag. And a real flag counted only with rows on both sides of the hour.
+Now each cell is refuted by itself, a flag has a whole heading and two values, and its usual words are known. Two readings can remain: `CET` in a file without summer rows, and a `DSTFlag`, which some markets set only in the second hour. If a clear order contradicts those, the import stops.
+
 **Test.** `CsvStatedOffsetTest`, of which 12 of 16 cases failed before.
 
 **Left.** A word that is no name of the zone says nothing unless rows on both sides of the hour explain it, so the order then decides as before.

@@ -84,7 +84,8 @@ final class RepeatedHours {
   private final ZoneId zone;
   private final @Nullable Choice fallback;
   private final StatedOffsets stated;
-  private final Map<List<@Nullable String>, List<Walk>> series = new HashMap<>();
+  private Map<List<@Nullable String>, List<Walk>> asWritten = new HashMap<>();
+  private Map<List<@Nullable String>, List<Walk>> asStated = asWritten;
 
   RepeatedHours(ZoneId zone, @Nullable Choice fallback, StatedOffsets stated) {
     this.stated = stated;
@@ -94,20 +95,19 @@ final class RepeatedHours {
 
   /** Reads the whole file, so call it only if a repeated time has been seen. */
   void survey(CsvRows rows) throws IOException {
-    walk(
-        rows,
-        (moment, line) -> {
-          stated.observe(line, moment);
-          return moment;
-        });
-    if (stated.conclude()) {
-      // The order of the other rows counts only if it agrees with the stated times.
-      series.clear();
-      walk(rows, stated::narrow);
-    }
+    asWritten =
+        walk(
+            rows,
+            (moment, line) -> {
+              stated.observe(line, moment);
+              return moment;
+            });
+    // The order of the other rows counts only if it agrees with the stated times.
+    asStated = stated.conclude() ? walk(rows, stated::narrow) : asWritten;
   }
 
-  private void walk(CsvRows rows, Reading reading) throws IOException {
+  private Map<List<@Nullable String>, List<Walk>> walk(CsvRows rows, Reading reading) throws IOException {
+    Map<List<@Nullable String>, List<Walk>> series = new HashMap<>();
     rows.header()
         .file()
         .read(line -> {
@@ -120,24 +120,22 @@ final class RepeatedHours {
           }
           return true;
         });
+    return series;
   }
 
   Instant resolve(Moment moment, List<@Nullable String> tags, Line line, TimeColumns time)
       throws TransferException {
     Moment narrowed = stated.narrow(moment, line);
     if (!narrowed.isRepeated()) {
+      Instant ordered = byOrder(asWritten.getOrDefault(tags, List.of()), moment, line);
+      if (ordered != null && !ordered.equals(narrowed.earlier())) {
+        stated.requireSure(moment, line);
+      }
       return narrowed.earlier();
     }
-    Instant change = change(moment);
-    List<Passage> clear =
-        series.getOrDefault(tags, List.of()).stream()
-            .filter(walk -> walk.inOrder)
-            .flatMap(walk -> Stream.ofNullable(walk.passages.get(change)))
-            .filter(Passage::isClear)
-            .toList();
-    if (clear.size() == 1) {
-      boolean turned = line.number() >= clear.getFirst().turnLine;
-      return turned == clear.getFirst().rising ? moment.later() : moment.earlier();
+    Instant ordered = byOrder(asStated.getOrDefault(tags, List.of()), moment, line);
+    if (ordered != null) {
+      return ordered;
     }
     if (fallback == null) {
       throw new TransferException(
@@ -147,6 +145,21 @@ final class RepeatedHours {
               .formatted(line.number(), quote(time.text(line)), zone));
     }
     return fallback == Choice.LATER ? moment.later() : moment.earlier();
+  }
+
+  private @Nullable Instant byOrder(List<Walk> walks, Moment moment, Line line) {
+    Instant change = change(moment);
+    List<Passage> clear =
+        walks.stream()
+            .filter(walk -> walk.inOrder)
+            .flatMap(walk -> Stream.ofNullable(walk.passages.get(change)))
+            .filter(Passage::isClear)
+            .toList();
+    if (clear.size() != 1) {
+      return null;
+    }
+    boolean turned = line.number() >= clear.getFirst().turnLine;
+    return turned == clear.getFirst().rising ? moment.later() : moment.earlier();
   }
 
   private Instant change(Moment moment) {

@@ -28,8 +28,12 @@ final class StatedOffsets {
   /** More cells than these do not just tell summer from winter. */
   private static final int MOST_CELLS_LEARNT = 16;
 
+  /** A whole heading, without remarks and separators. In {@code dst_port} it means destination. */
   private static final Pattern FLAG =
-      Pattern.compile("(?i)(?<!\\p{L})(?:is)?dst(?:flag)?(?!\\p{L})|summer.?time|sommerzeit");
+      Pattern.compile("(?i)(?:is)?(?:dst|summertime|sommerzeit)(?:flag|active)?");
+
+  private static final Pattern SET = Pattern.compile("(?i)1|t|true|y|yes|ja");
+  private static final Pattern UNSET = Pattern.compile("(?i)0|f|false|n|no|nein");
 
   private static final List<DateTimeFormatter> NAMES =
       Stream.of(Locale.ENGLISH, Locale.GERMAN)
@@ -37,8 +41,19 @@ final class StatedOffsets {
               Stream.of("z", "zzzz").map(style -> DateTimeFormatter.ofPattern(style, locale)))
           .toList();
 
+  /**
+   * What a column says of one row.
+   *
+   * @param isSure false if the cell may well mean something else
+   */
+  private record Statement(String column, Instant time, boolean isSure) {}
+
   /** A column, and for each of its cells the offsets of the clear times that it stands beside. */
-  private record Witness(ZoneColumn column, boolean isFlag, Map<String, Set<ZoneOffset>> offsets) {
+  private record Witness(ZoneColumn column, boolean mayBeFlag, Map<String, Set<ZoneOffset>> offsets) {
+    boolean isFlag() {
+      return mayBeFlag && offsets.size() <= 2;
+    }
+
     boolean tellsApart(ZoneOffset one, ZoneOffset other) {
       return offsets.size() <= MOST_CELLS_LEARNT
           && offsets.values().stream().allMatch(each -> each.size() <= 1)
@@ -53,7 +68,8 @@ final class StatedOffsets {
   StatedOffsets(CsvHeader header, CsvOptions options, List<Integer> tags) {
     zone = options.zoneOrUtc();
     for (ZoneColumn column : ZoneColumn.allOf(header, options, tags)) {
-      witnesses.add(new Witness(column, FLAG.matcher(column.name()).find(), new HashMap<>()));
+      String heading = column.name().replaceAll("\\([^()]*\\)|\\P{L}", "");
+      witnesses.add(new Witness(column, FLAG.matcher(heading).matches(), new HashMap<>()));
     }
   }
 
@@ -63,7 +79,7 @@ final class StatedOffsets {
       var _ = witness.column.observe(row, _ -> true);
       if (witness.offsets.size() <= MOST_CELLS_LEARNT) {
         String cell = witness.column.zoneIn(row);
-        if (!cell.isEmpty()) {
+        if (!cell.isEmpty() && !CsvOptions.USUAL_MISSING.contains(cell)) {
           Set<ZoneOffset> seen = witness.offsets.computeIfAbsent(cell, _ -> new HashSet<>());
           if (!moment.isRepeated()) {
             seen.add(offset);
@@ -75,7 +91,7 @@ final class StatedOffsets {
 
   /** After the last row, says whether any column may tell. */
   boolean conclude() {
-    witnesses.removeIf(witness -> !witness.isFlag && !witness.column.holdsZones());
+    witnesses.removeIf(witness -> !witness.isFlag() && !witness.column.holdsZones());
     return !witnesses.isEmpty();
   }
 
@@ -85,36 +101,85 @@ final class StatedOffsets {
       return moment;
     }
     Moment stated = moment;
-    for (Witness witness : witnesses) {
-      Instant time = statedBy(witness, witness.column.zoneIn(row), moment);
-      if (time != null) {
-        if (!stated.isRepeated() && !stated.earlier().equals(time)) {
-          throw new TransferException(
-              ("line %d: a clock change repeats its time in %s, and column %s contradicts an"
-                      + " earlier column about which is meant; correct or remove one of them")
-                  .formatted(row.number(), zone, quote(witness.column.name())));
-        }
-        stated = Moment.of(time);
+    for (Statement statement : statements(moment, row)) {
+      if (!stated.isRepeated() && !stated.earlier().equals(statement.time)) {
+        throw new TransferException(
+            ("line %d: a clock change repeats its time in %s, and column %s contradicts an"
+                    + " earlier column about which is meant; correct or remove one of them")
+                .formatted(row.number(), zone, quote(statement.column)));
       }
+      stated = Moment.of(statement.time);
     }
     return stated;
   }
 
-  private @Nullable Instant statedBy(Witness witness, String cell, Moment moment) {
-    Set<ZoneOffset> seen = witness.offsets.getOrDefault(cell, Set.of());
-    boolean isLearnt =
-        !seen.isEmpty() && witness.tellsApart(offsetAt(moment.earlier()), offsetAt(moment.later()));
-    List<Instant> meant =
-        Stream.of(moment.earlier(), moment.later())
-            .filter(time -> isLearnt ? seen.contains(offsetAt(time)) : names(cell, time, moment))
-            .toList();
-    if (meant.size() != 1) {
+  /** Call it if the order of a row's series gives another time than {@link #narrow}. */
+  void requireSure(Moment moment, Line row) throws TransferException {
+    List<Statement> statements = statements(moment, row);
+    if (statements.stream().noneMatch(Statement::isSure)) {
+      throw new TransferException(
+          ("line %d: a clock change repeats its time in %s, and column %s contradicts the order of"
+                  + " the rows about which is meant; remove the column if the order is right, or"
+                  + " else give the times their offsets")
+              .formatted(row.number(), zone, quote(statements.getFirst().column)));
+    }
+  }
+
+  private List<Statement> statements(Moment moment, Line row) {
+    return witnesses.stream()
+        .flatMap(each -> Stream.ofNullable(statedBy(each, each.column.zoneIn(row), moment)))
+        .toList();
+  }
+
+  private @Nullable Statement statedBy(Witness witness, String cell, Moment moment) {
+    String column = witness.column.name();
+    boolean tellsApart = witness.tellsApart(offsetAt(moment.earlier()), offsetAt(moment.later()));
+    Instant time = namedBy(witness, cell, moment);
+    if (time == null) {
+      Set<ZoneOffset> seen = witness.offsets.getOrDefault(cell, Set.of());
+      return Stream.of(moment.earlier(), moment.later())
+          .filter(at -> tellsApart && seen.contains(offsetAt(at)))
+          .map(at -> new Statement(column, at, true))
+          .findFirst()
+          .orElse(null);
+    }
+    Set<String> cells = witness.offsets.keySet();
+    if (witness.isFlag() && cells.stream().anyMatch(each -> isRefuted(witness, each, moment))) {
       return null;
     }
+    boolean isSummer = time.equals(moment.earlier());
+    Instant other = isSummer ? moment.later() : moment.earlier();
+    boolean namesOther =
+        cells.stream()
+            .anyMatch(each ->
+                other.equals(namedBy(witness, each, moment)) && !isRefuted(witness, each, moment));
     // A column that says CET all year names the zone, and not the offset.
-    boolean isLabel =
-        witness.offsets.size() == 1 && !Set.of(offsetAt(meant.getFirst())).containsAll(seen);
-    return isLabel ? null : meant.getFirst();
+    if (!namesOther && isRefuted(witness, cell, moment)) {
+      return null;
+    }
+    // Some markets set their DSTFlag in the second of the two hours, and never else.
+    boolean mayMarkTheRepeat = witness.isFlag() && !tellsApart && column.toLowerCase(Locale.ROOT).contains("flag");
+    return new Statement(column, time, (isSummer || namesOther) && !mayMarkTheRepeat);
+  }
+
+  /** Whether the cell stands beside a clear time whose offset is not the one that it names. */
+  private boolean isRefuted(Witness witness, String cell, Moment moment) {
+    Instant time = namedBy(witness, cell, moment);
+    return time != null
+        && !Set.of(offsetAt(time)).containsAll(witness.offsets.getOrDefault(cell, Set.of()));
+  }
+
+  /** The time that a cell means by its usual sense. */
+  private @Nullable Instant namedBy(Witness witness, String cell, Moment moment) {
+    if (witness.isFlag() && SET.matcher(cell).matches()) {
+      return moment.earlier();
+    }
+    if (witness.isFlag() && UNSET.matcher(cell).matches()) {
+      return moment.later();
+    }
+    List<Instant> meant =
+        Stream.of(moment.earlier(), moment.later()).filter(at -> names(cell, at, moment)).toList();
+    return meant.size() == 1 ? meant.getFirst() : null;
   }
 
   private boolean names(String cell, Instant time, Moment moment) {

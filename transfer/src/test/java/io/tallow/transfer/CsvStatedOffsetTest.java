@@ -41,7 +41,7 @@ class CsvStatedOffsetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Zeitzone, Sommer, Winter", "utc_offset, 120, 60", "is_dst, true, false"})
+  @CsvSource({"Zeitzone, Sommer, Winter", "utc_offset, 120, 60", "is_dst, true, false", "DSTFlag, Y, N"})
   void otherCellsMeanWhatTheyDoOutsideThatHour(String heading, String summer, String winter)
       throws IOException {
     assertRightTimes(BERLIN, heading, summer, winter, SWAPPED);
@@ -54,9 +54,47 @@ class CsvStatedOffsetTest {
     assertRightTimes(BERLIN, "Time Zone", cell, cell, IN_ORDER.subList(0, 5));
   }
 
+  @ParameterizedTest
+  @CsvSource({"CET, n/a", "CET, unknown", "CET, MEZ", "CET, Europe/Berlin", "+01:00, +02:00"})
+  void norDoesOneOddCellMakeSuchAColumnSpeak(String cell, String odd) throws IOException {
+    String text = file(BERLIN, "Time Zone", cell, cell, IN_ORDER);
+    assertTimes(BERLIN, text.replace(cell + ",70", odd + ",70"), IN_ORDER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"is_dst, true, false", "DST, 1, 0", "Summer time (Y/N), Y, N"})
+  void aFlagDecidesWithoutRowsOnBothSides(String heading, String summer, String winter)
+      throws IOException {
+    for (List<Integer> minutes :
+        List.of(SWAPPED.subList(0, 5), List.of(-70, -30, -35, 45), List.of(20, 40, -50, -10))) {
+      assertRightTimes(BERLIN, heading, summer, winter, minutes);
+    }
+  }
+
+  @Test
+  void aFlagOfTheSecondHourIsNotTakenForSummer() throws IOException {
+    String text = file(BERLIN, "DSTFlag", "N", "Y", IN_ORDER).replace("Y,70", "N,70");
+    assertTimes(BERLIN, text, IN_ORDER);
+    assertRightTimes(BERLIN, "DSTFlag", "N", "Y", IN_ORDER.subList(0, 5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Time Zone, CET, CET", "DSTFlag, N, Y"})
+  void aCellWithTwoMeaningsDoesNotOverruleAClearOrder(String heading, String summer, String winter)
+      throws IOException {
+    String text = file(BERLIN, heading, summer, winter, IN_ORDER.subList(1, 5));
+    assertThatThrownBy(() -> CsvText.lines(text, "--zone=" + BERLIN))
+        .hasMessageContainingAll("line 2", heading, "order");
+    assertRightTimes(BERLIN, "Time Zone", "CEST", "CET", List.of(10, 45, 70));
+  }
+
   @Test
   void aMeasurementIsNoStatement() throws IOException {
     assertRightTimes(BERLIN, "trim", "+1", "+2", IN_ORDER);
+    String ports = file(BERLIN, "dst_port", "80", "443", IN_ORDER).replace("443,10", "80,10");
+    assertTimes(BERLIN, ports.replace("80,-50", "443,-50"), IN_ORDER);
+    String index = file(BERLIN, "Dst", "-21", "-22", IN_ORDER).replace("-22,45", "-23,45");
+    assertTimes(BERLIN, index.replace("-21,-50", "-22,-50"), IN_ORDER);
   }
 
   @Test
@@ -76,7 +114,11 @@ class CsvStatedOffsetTest {
   private static void assertRightTimes(
       ZoneId zone, String heading, String summer, String winter, List<Integer> minutes)
       throws IOException {
-    String text = file(zone, heading, summer, winter, minutes);
+    assertTimes(zone, file(zone, heading, summer, winter, minutes), minutes);
+  }
+
+  private static void assertTimes(ZoneId zone, String text, List<Integer> minutes)
+      throws IOException {
     assertThat(CsvText.lines(text, "--zone=" + zone).lines())
         .as(text)
         .map(line -> Instant.EPOCH.plusNanos(Long.parseLong(line.replaceFirst(".* ", ""))))

@@ -106,7 +106,8 @@ final class RepeatedHours {
     asStated = stated.conclude() ? walk(rows, stated::narrow) : asWritten;
   }
 
-  private Map<List<@Nullable String>, List<Walk>> walk(CsvRows rows, Reading reading) throws IOException {
+  private Map<List<@Nullable String>, List<Walk>> walk(CsvRows rows, Reading reading)
+      throws IOException {
     Map<List<@Nullable String>, List<Walk>> series = new HashMap<>();
     rows.header()
         .file()

@@ -49,7 +49,8 @@ final class StatedOffsets {
   private record Statement(String column, Instant time, boolean isSure) {}
 
   /** A column, and for each of its cells the offsets of the clear times that it stands beside. */
-  private record Witness(ZoneColumn column, boolean mayBeFlag, Map<String, Set<ZoneOffset>> offsets) {
+  private record Witness(
+      ZoneColumn column, boolean mayBeFlag, Map<String, Set<ZoneOffset>> offsets) {
     boolean isFlag() {
       return mayBeFlag && offsets.size() <= 2;
     }
@@ -158,7 +159,8 @@ final class StatedOffsets {
       return null;
     }
     // Some markets set their DSTFlag in the second of the two hours, and never else.
-    boolean mayMarkTheRepeat = witness.isFlag() && !tellsApart && column.toLowerCase(Locale.ROOT).contains("flag");
+    boolean mayMarkTheRepeat =
+        witness.isFlag() && !tellsApart && column.toLowerCase(Locale.ROOT).contains("flag");
     return new Statement(column, time, (isSummer || namesOther) && !mayMarkTheRepeat);
   }
 

@@ -41,7 +41,12 @@ class CsvStatedOffsetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Zeitzone, Sommer, Winter", "utc_offset, 120, 60", "is_dst, true, false", "DSTFlag, Y, N"})
+  @CsvSource({
+    "Zeitzone, Sommer, Winter",
+    "utc_offset, 120, 60",
+    "is_dst, true, false",
+    "DSTFlag, Y, N"
+  })
   void otherCellsMeanWhatTheyDoOutsideThatHour(String heading, String summer, String winter)
       throws IOException {
     assertRightTimes(BERLIN, heading, summer, winter, SWAPPED);

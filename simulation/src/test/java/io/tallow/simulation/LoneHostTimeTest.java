@@ -11,6 +11,9 @@ import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -224,6 +227,22 @@ final class LoneHostTimeTest extends LoneHost {
     setClockAhead(Duration.ZERO);
     confirmClock();
     assertThat(count("t")).isEqualTo(30);
+  }
+
+  @Test
+  void anUpgradeHidesByTheLastChangeFromItsFirstAnswerOn() {
+    awaitUpkeep();
+    restartAhead(WEEKEND);
+    run("CREATE TABLE u (n BIGINT PRIMARY KEY)");
+    upgrade(WEEKEND);
+    List<CompletableFuture<TextClient.Answer>> answers = new ArrayList<>();
+    for (int query = 0; query < 200; query++) {
+      answers.add(client.sql(DATABASE, "SELECT count(*) FROM t"));
+      stage.world.runFor(Duration.ofMillis(100));
+    }
+    assertThat(answers.stream().map(stage::await).filter(answer -> answer.error().isEmpty()))
+        .extracting(answer -> answer.rows().rows().toString())
+        .containsOnly("[[28]]");
   }
 
   @Test

@@ -144,7 +144,7 @@ public final class StorageNode {
     long millis = tenure != null ? tenure.millisToDisks() : 0;
     return new Probe.Reply(services.config().identity().bootId(), lease, healthy, List.of())
         .withSyncMillis(millis)
-        .hidingBy(services.clock().agreedNanos());
+        .hidingBy(services.clock().reportedNanos());
   }
 
   private CompletableFuture<?> handle(Request<?> request) {

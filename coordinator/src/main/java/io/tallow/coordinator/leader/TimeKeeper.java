@@ -13,7 +13,6 @@ import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.Probe;
-import io.tallow.wire.RecordedChange;
 import io.tallow.wire.Reports;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +31,6 @@ final class TimeKeeper {
 
   private final Workspace workspace;
   private final ClusterClock clock;
-  private final long lastChangeNanos;
   private long waitingSince;
   private long openSince;
   private boolean wasInDoubt;
@@ -43,8 +41,6 @@ final class TimeKeeper {
   TimeKeeper(Workspace workspace) {
     this.workspace = workspace;
     clock = workspace.clock();
-    List<RecordedChange> changes = workspace.state().history().all();
-    lastChangeNanos = changes.isEmpty() ? Probe.UNKNOWN_TIME : changes.getLast().atNanos();
     waitingSince = workspace.term().nanoTime();
     openSince = waitingSince;
   }
@@ -54,7 +50,7 @@ final class TimeKeeper {
       waitingSince = workspace.term().nanoTime();
       openSince = waitingSince;
     } else if (haveRegionsTold()) {
-      clock.startFromRows(lastChangeNanos);
+      clock.startFromRows();
     }
     if (clock.needsStoring()) {
       workspace.writeEntry();

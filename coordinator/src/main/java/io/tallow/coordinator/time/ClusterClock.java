@@ -8,6 +8,7 @@ import io.tallow.model.ClusterTime;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Probe;
+import io.tallow.wire.RecordedChange;
 import io.tallow.wire.Reports;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -34,6 +35,7 @@ public final class ClusterClock {
   private final ClusterState state;
   private final Supplier<@Nullable ClusterTime> stored;
   private final TopologyMemo<Boolean> isOnOneHost;
+  private final long lastChangeNanos;
   private ClusterTime time = ClusterTime.UNKNOWN;
   private long readAt;
   private boolean isStoredTimeLost;
@@ -53,6 +55,8 @@ public final class ClusterClock {
     this.clocks = clocks;
     this.state = state;
     this.stored = stored;
+    List<RecordedChange> changes = state.history().all();
+    lastChangeNanos = changes.isEmpty() ? Probe.UNKNOWN_TIME : changes.getLast().atNanos();
     isOnOneHost =
         new TopologyMemo<>(
             state,
@@ -145,7 +149,7 @@ public final class ClusterClock {
    * Starts from the latest time that the regions' data shows, or else from the last change. A later
    * change may have been a correction that passed over expired rows, so those must stay hidden.
    */
-  public void startFromRows(long lastChangeNanos) {
+  public void startFromRows() {
     long wall = loop.wallNanos();
     long changed = Math.min(lastChangeNanos, wall);
     long otherwise = changed == Probe.UNKNOWN_TIME ? wall : changed;
@@ -243,6 +247,10 @@ public final class ClusterClock {
 
   public Probe.Retention retention(ClusterTime announced) {
     ClusterTime told = isOnOneHost.get() ? announced : time;
+    if (isOnOneHost.get() && !told.isKnown()) {
+      // The first time will be no earlier, so the rows that it hides must not show until then.
+      told = ClusterTime.startingAt(Math.min(lastChangeNanos, loop.wallNanos()), true);
+    }
     return new Probe.Retention(
         deletableNanos, isOnOneHost.get(), holds, told.isKnown() ? told : null);
   }

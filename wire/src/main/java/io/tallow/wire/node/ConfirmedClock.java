@@ -22,6 +22,9 @@ public final class ConfirmedClock {
   private boolean leaderKnowsTime;
   private long latestInRegions = Probe.UNKNOWN_TIME;
 
+  /** What a lone host's leader knows of the time before it has started from the regions' data. */
+  private long leastFirstTime = Probe.UNKNOWN_TIME;
+
   /** By how much a lone host's clock was ahead of the reading. */
   private long lagNanos;
 
@@ -34,6 +37,11 @@ public final class ConfirmedClock {
     leaderKnowsTime = probe.wallNanos() != Probe.UNKNOWN_TIME;
     ClusterTime sent = retention == null ? null : retention.time();
     long told = sent == null ? probe.wallNanos() : sent.nanos();
+    if (isOnOneHost() && !leaderKnowsTime) {
+      leastFirstTime = told;
+      return;
+    }
+    leastFirstTime = Probe.UNKNOWN_TIME;
     long now = loop.nanoTime();
     long age = now - readAt;
     boolean mayGoBack = leaderKnowsTime && age > PRECEDENCE.toNanos();
@@ -55,11 +63,16 @@ public final class ConfirmedClock {
     latestInRegions = Math.max(latestInRegions, nanos);
   }
 
-  /**
-   * Returns the time by which rows are hidden, and writes refused. A lone host that has stored no
-   * time yet goes by its regions' data, and its leader then starts from that.
-   */
+  /** Returns the time by which rows are hidden, and writes refused. */
   public long agreedNanos() {
+    return Math.max(reportedNanos(), leastFirstTime);
+  }
+
+  /**
+   * Returns the time that the node tells its leader. A lone host that has stored no time yet goes
+   * by its regions' data, and its leader then starts from that.
+   */
+  public long reportedNanos() {
     long told = reading.nanosAfter(loop.nanoTime() - readAt);
     return isOnOneHost() && !leaderKnowsTime
         ? Math.max(told, Math.min(loop.wallNanos(), latestInRegions))

@@ -18,7 +18,7 @@ class PromisesTest {
   @Test
   void thePromisesHoldUnderCrashesPausesAndLostDisks(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
-    assertThat(check(folder, "--seed=1", "--no-namespaces")).contains("PASSED promises");
+    assertThat(check(folder, 5, "--seed=1", "--no-namespaces")).contains("PASSED promises");
     assertThat(folder.resolve("promises-seed-1/report.html"))
         .content()
         .contains("Blind time", "<svg");
@@ -28,11 +28,21 @@ class PromisesTest {
   void thePromisesHoldUnderPartitions(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
       throws IOException {
     assumeTrue(PrivateNetwork.isAvailable(), "partitions need network namespaces, ip and nft");
-    assertThat(check(folder, "--seed=2")).contains("cut-from-", "PASSED promises");
+    assertThat(check(folder, 5, "--seed=2")).contains("cut-from-", "PASSED promises");
   }
 
-  private static String check(Path folder, String... options) throws IOException {
-    var arguments = new ArrayList<>(List.of("check", "promises", "--faults=5", "--dir=" + folder));
+  /** This build stands in for the other, and the only faults are the restarts that mix the two. */
+  @Test
+  void theRestartsOfAnUpgradeAreRecordedAsFaults(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
+    String launcher = Programs.tallow(List.of()).getFirst();
+    assertThat(check(folder, 0, "--no-namespaces", "--other-build=" + launcher))
+        .contains("PASSED promises");
+    assertThat(folder.resolve("promises-seed-1/report.html")).content().contains("kill of gateway");
+  }
+
+  private static String check(Path folder, int faults, String... options) throws IOException {
+    var arguments = new ArrayList<>(List.of("check", "promises", "--faults=" + faults, "--dir=" + folder));
     arguments.addAll(List.of(options));
     return Programs.run(Programs.tallow(arguments));
   }

@@ -121,11 +121,10 @@ final class Promises extends Scenario {
   }
 
   /** Releases found a cluster at different versions, so they meet only in a running one. */
-  private static void upgradeEveryOtherNode(Testbed testbed) throws IOException {
-    for (Node node : testbed.nodes()) {
+  private static void upgradeEveryOtherNode(Run run) throws IOException {
+    for (Node node : run.testbed().nodes()) {
       if (node.slot() % 2 == 1) {
-        testbed.process(node).kill();
-        testbed.process(node).start();
+        run.faults().begin(FaultKind.KILL, node).end();
       }
     }
   }
@@ -136,7 +135,7 @@ final class Promises extends Scenario {
       testbed.process(node).copyDisk();
     }
     if (!otherBuilds.isEmpty()) {
-      upgradeEveryOtherNode(testbed);
+      upgradeEveryOtherNode(run);
     }
     run.workload().repeatInserts();
     run.workload().deleteAndUpdate();

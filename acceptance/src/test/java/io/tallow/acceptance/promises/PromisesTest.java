@@ -42,7 +42,8 @@ class PromisesTest {
   }
 
   private static String check(Path folder, int faults, String... options) throws IOException {
-    var arguments = new ArrayList<>(List.of("check", "promises", "--faults=" + faults, "--dir=" + folder));
+    var arguments =
+        new ArrayList<>(List.of("check", "promises", "--faults=" + faults, "--dir=" + folder));
     arguments.addAll(List.of(options));
     return Programs.run(Programs.tallow(arguments));
   }

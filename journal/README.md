@@ -218,3 +218,4 @@ The stories of single bugs are in [bugs/](bugs).
 - [Statements that overlap](overlaps.md)
 - [Three generic checks](three-generic-checks.md)
 - [What the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md)
+- [What the first fixes of 0.6.0 cost](what-the-first-fixes-of-0.6.0-cost.md)

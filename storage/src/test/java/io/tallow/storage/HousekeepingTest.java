@@ -63,7 +63,7 @@ class HousekeepingTest {
 
   /** Rows are due after 108 to 216 s, and late after that. At full speed, one flushes a second. */
   @ParameterizedTest
-  @CsvSource({"0, 150, 58, 62", "0.8, 150, 7, 12", "0.8, 220, 58, 62"})
+  @CsvSource({"0, 150, 58, 62", "0.8, 150, 9, 12", "0.8, 220, 58, 62"})
   void flushesAreSpreadOutAndGiveWayUntilTheyAreLate(
       double othersLoad, int fromSecond, int least, int most) {
     int regions = 120;

@@ -12,6 +12,6 @@ final class ForwardingBackendTest {
     assertThat(BlockBackend.class.getMethods())
         .filteredOn(Method::isDefault)
         .extracting(Method::getName)
-        .containsExactly("presentVersionOf");
+        .containsExactlyInAnyOrder("presentVersionOf", "expiryOf", "mayHideRows");
   }
 }

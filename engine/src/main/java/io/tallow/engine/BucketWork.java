@@ -1,9 +1,9 @@
 package io.tallow.engine;
 
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.scan.Allotment;
 import io.tallow.engine.scan.StaleBuckets;
 import io.tallow.engine.series.TimeSet;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TallowException;
@@ -27,7 +27,7 @@ final class BucketWork {
   private record Piece(KeyRange keys, TimeSet times) {}
 
   final Allotment allotment;
-  private final Map<Piece, CompletableFuture<MemtableView>> pieces = new ConcurrentHashMap<>();
+  private final Map<Piece, CompletableFuture<UnflushedRows>> pieces = new ConcurrentHashMap<>();
 
   /** Pieces are computed one after the other. */
   private volatile CompletableFuture<?> latest = CompletableFuture.completedFuture(this);
@@ -50,16 +50,16 @@ final class BucketWork {
   }
 
   /** Gives a piece's rows, which it computes unless an earlier step has begun to. */
-  CompletableFuture<MemtableView> rowsOf(
-      StaleBuckets stale, Supplier<CompletableFuture<MemtableView>> compute) {
+  CompletableFuture<UnflushedRows> rowsOf(
+      StaleBuckets stale, Supplier<CompletableFuture<UnflushedRows>> compute) {
     var piece = new Piece(stale.keys(), stale.times());
-    CompletableFuture<MemtableView> computed = pieces.get(piece);
+    CompletableFuture<UnflushedRows> computed = pieces.get(piece);
     if (computed == null) {
       computed = idle().thenComposeAsync(_ -> compute.get(), allotment.turns());
       latest = computed;
       pieces.put(piece, computed);
     }
-    CompletableFuture<MemtableView> rows = computed.copy();
+    CompletableFuture<UnflushedRows> rows = computed.copy();
     awaited = rows;
     return rows;
   }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.codec.Effort;
 import io.tallow.engine.memtable.Memtable;
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.memtable.PagePool;
 import io.tallow.engine.minutes.OpenSnapshots;
 import io.tallow.engine.minutes.RecentMinutes;
@@ -18,6 +17,7 @@ import io.tallow.engine.object.StoredRollup;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
 import io.tallow.engine.series.Extent;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
@@ -211,8 +211,8 @@ final class ColumnarRegion implements RegionStore {
     return () -> versions.release(version);
   }
 
-  private static List<MemtableView> viewsOf(List<Memtable> memtables) {
-    List<MemtableView> views = new ArrayList<>(memtables.size());
+  private static List<UnflushedRows> viewsOf(List<Memtable> memtables) {
+    List<UnflushedRows> views = new ArrayList<>(memtables.size());
     memtables.forEach(memtable -> views.add(memtable.view()));
     return views;
   }
@@ -458,7 +458,7 @@ final class ColumnarRegion implements RegionStore {
         new Preparer.Host() {
           @Override
           public Rewrite store(
-              MemtableView rows, BiFunction<Manifest, List<StoredObject>, Manifest> outcome) {
+              UnflushedRows rows, BiFunction<Manifest, List<StoredObject>, Manifest> outcome) {
             Manifest current = readable();
             int end = current.runs().size();
             var plan =

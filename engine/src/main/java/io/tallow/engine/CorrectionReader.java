@@ -1,10 +1,10 @@
 package io.tallow.engine;
 
 import io.tallow.engine.correction.Editor;
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TallowException;
@@ -53,7 +53,7 @@ final class CorrectionReader {
     return of(manifest, List.of());
   }
 
-  Editor.Reader of(Manifest manifest, List<MemtableView> memtables) {
+  Editor.Reader of(Manifest manifest, List<UnflushedRows> memtables) {
     var view = new RegionView(range, RegionView.Stamp.NONE, manifest, memtables);
     return new Editor.Reader() {
       @Override

@@ -9,13 +9,13 @@ import io.tallow.engine.correction.LaterReaders;
 import io.tallow.engine.correction.LaterValues;
 import io.tallow.engine.correction.NewRows;
 import io.tallow.engine.correction.Reach;
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Corrections;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
 import io.tallow.engine.series.Mask;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.memory.MemoryBudget.Reservation;
@@ -39,7 +39,7 @@ final class Preparer implements RegionStore.Preparation {
   interface Host {
     /** Stores rows, and then makes the next manifest with their objects. */
     RegionStore.Rewrite store(
-        MemtableView rows, BiFunction<Manifest, List<StoredObject>, Manifest> outcome);
+        UnflushedRows rows, BiFunction<Manifest, List<StoredObject>, Manifest> outcome);
 
     void release();
   }
@@ -53,7 +53,7 @@ final class Preparer implements RegionStore.Preparation {
   private final Host host;
   private final Reservation memory;
   private final @Nullable ViewedSnapshot snapshot;
-  private final List<MemtableView> laterWrites;
+  private final List<UnflushedRows> laterWrites;
   private final LaterReaders laterReaders;
 
   // These pass between threads only by way of futures.
@@ -187,14 +187,14 @@ final class Preparer implements RegionStore.Preparation {
   }
 
   private RegionStore.@Nullable Rewrite storeLaterValues() {
-    MemtableView rows = finishPiece();
+    UnflushedRows rows = finishPiece();
     return rows.extent().rowCount() == 0
         ? null
         : host.store(rows, (current, objects) -> current.repeating(objects, request.nowNanos()));
   }
 
-  private MemtableView finishPiece() {
-    MemtableView rows = piece.finish();
+  private UnflushedRows finishPiece() {
+    UnflushedRows rows = piece.finish();
     piece = newPiece();
     return rows;
   }

@@ -2,8 +2,8 @@ package io.tallow.engine;
 
 import io.tallow.engine.correction.LaterReaders;
 import io.tallow.engine.memtable.Memtable;
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.scan.RegionView;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
@@ -95,7 +95,7 @@ final class RecordingSnapshot implements RegionStore.KeptSnapshot {
     }
   }
 
-  List<MemtableView> laterWrites() {
+  List<UnflushedRows> laterWrites() {
     return laterWrites.isEmpty() ? List.of() : List.of(laterWrites.view());
   }
 

@@ -1,6 +1,5 @@
 package io.tallow.engine;
 
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.Run;
 import io.tallow.engine.object.StoredObject;
@@ -8,6 +7,7 @@ import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Tile;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.TagMatcher;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.FieldKind;
@@ -33,7 +33,7 @@ record RewritePlan(
     Manifest manifest,
     int start,
     int end,
-    List<MemtableView> memtables,
+    List<UnflushedRows> memtables,
     TableSchema schema,
     long nowNanos,
     Set<StoredObject> spared) {
@@ -56,7 +56,7 @@ record RewritePlan(
       Manifest manifest,
       int start,
       int end,
-      List<MemtableView> memtables,
+      List<UnflushedRows> memtables,
       TableSchema schema,
       long nowNanos) {
     this(kind, range, manifest, start, end, memtables, schema, nowNanos, Set.of());

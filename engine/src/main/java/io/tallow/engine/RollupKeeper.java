@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.engine.codec.Effort;
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.StoredObject;
@@ -19,6 +18,7 @@ import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.TagMatcher;
 import io.tallow.engine.series.TimeSet;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.KeyRange;
 import io.tallow.model.Rollup;
 import io.tallow.model.RollupProgress;
@@ -127,7 +127,7 @@ final class RollupKeeper {
 
   /** No bucket is sealed while it, or an earlier one, has unflushed rows. */
   static boolean waitsForFlushOf(
-      List<MemtableView> unflushed, TableSchema schema, Manifest manifest, long nowNanos) {
+      List<UnflushedRows> unflushed, TableSchema schema, Manifest manifest, long nowNanos) {
     long oldestLive = schema.oldestLiveTime(nowNanos);
     return !schema.allRollups().isEmpty()
         && unflushed.stream()
@@ -136,7 +136,7 @@ final class RollupKeeper {
   }
 
   /** Returns a manifest in which the buckets of newly flushed rows are stale. */
-  Manifest afterFlush(Manifest manifest, List<MemtableView> flushed) {
+  Manifest afterFlush(Manifest manifest, List<UnflushedRows> flushed) {
     var all = new Selection(range, Long.MIN_VALUE, Long.MAX_VALUE, new int[0], TagMatcher.ANY);
     discardIf((view, work) ->
         overlap(

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.engine.codec.Effort;
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.ObjectBuilder;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.RunWriter;
@@ -19,6 +18,7 @@ import io.tallow.engine.scan.Turn;
 import io.tallow.engine.series.LastValues;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget.Reservation;
@@ -191,7 +191,7 @@ final class RunRewriter {
       // The objects that share a window cover the same times, and can only be rewritten together.
       series.limitWindows(
           Math.max(
-              RunWriter.CHUNK_ROWS, resources.objectBytes() / MemtableView.ORDINARY_ROW_BYTES));
+              RunWriter.CHUNK_ROWS, resources.objectBytes() / UnflushedRows.ORDINARY_ROW_BYTES));
       SeriesMerger rows =
           kind == RewritePlan.Kind.DIGEST
               ? new SeriesMerger(series.selection(), List.of(new LastValues(series)))

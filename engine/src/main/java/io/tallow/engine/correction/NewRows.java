@@ -3,8 +3,8 @@ package io.tallow.engine.correction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.engine.memtable.Memtable;
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.memtable.PagePool;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Vector;
@@ -83,7 +83,7 @@ public final class NewRows {
     return memtable.heapBytes() + batch.size();
   }
 
-  public MemtableView finish() {
+  public UnflushedRows finish() {
     endBatch();
     return memtable.view();
   }

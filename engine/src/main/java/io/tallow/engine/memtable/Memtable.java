@@ -1,6 +1,7 @@
 package io.tallow.engine.memtable;
 
 import io.tallow.engine.series.Extent;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.bytes.ByteInterner;
 import io.tallow.model.expression.Timestamps;
@@ -140,7 +141,7 @@ public final class Memtable {
       earliestTimes = Arrays.copyOf(earliestTimes, heads.length);
       latestTimes = Arrays.copyOf(latestTimes, heads.length);
     }
-    if (row.cellsLength() > MemtableView.ORDINARY_ROW_BYTES) {
+    if (row.cellsLength() > UnflushedRows.ORDINARY_ROW_BYTES) {
       largestRows = IntArrays.grow(largestRows, series + 1);
       largestRows[series] = Math.max(largestRows[series], row.cellsLength());
     }
@@ -208,7 +209,7 @@ public final class Memtable {
   }
 
   /** Returns exactly the rows applied so far, for any thread. */
-  public MemtableView view() {
+  public UnflushedRows view() {
     Extent extent =
         new Extent(Long.MIN_VALUE, Long.MAX_VALUE, minTime, maxTime, seriesCount, rowCount);
     return new MemtableView(

@@ -1,6 +1,6 @@
 package io.tallow.engine.memtable;
 
-import static io.tallow.engine.memtable.MemtableView.ORDINARY_ROW_BYTES;
+import static io.tallow.engine.series.UnflushedRows.ORDINARY_ROW_BYTES;
 
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;

@@ -3,6 +3,7 @@ package io.tallow.engine.memtable;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.KeyRange;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.bytes.ByteInterner;
@@ -16,13 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A memtable's rows as of one moment. It shares the memtable's arrays, which only grow. */
-public final class MemtableView {
-  /** The mark before any row. */
-  public static final int START = RowArena.NONE;
-
-  /** A full window of rows of this size takes a few megabytes. */
-  public static final int ORDINARY_ROW_BYTES = 2048;
-
+final class MemtableView implements UnflushedRows {
   private static final int SAMPLES_PER_RANGE = 4;
   private static final int SERIES_PER_STRIPE = 128;
 
@@ -61,26 +56,23 @@ public final class MemtableView {
     this.meanRowBytes = (int) (arena.rowBytes() / Math.max(1, extent.rowCount()));
   }
 
+  @Override
   public Extent extent() {
     return extent;
   }
 
-  /**
-   * Returns about what share of the series a scan of a range touches: all, if some are yet to be
-   * sorted.
-   */
+  @Override
   public double shareOf(KeyRange keys) {
     SeriesOrder order = series.orders().longest();
     if (order.keys().length < tagSets.size()) {
+      // The scan must first sort them all.
       return 1;
     }
     int end = order.firstAfter(keys.last());
     return (double) (end - order.firstAtOrAfter(keys.first())) / order.keys().length;
   }
 
-  /**
-   * Cuts a range into at most so many, with about equally many series each, judging by a sample.
-   */
+  @Override
   public List<KeyRange> divide(KeyRange range, int count) {
     long[] keys =
         Arrays.stream(series.sampleKeys(count * SAMPLES_PER_RANGE))
@@ -99,7 +91,7 @@ public final class MemtableView {
     return ranges;
   }
 
-  /** Groups the series of a range as an object would. Each is taken to have average rows. */
+  @Override
   public Stream<Extent> stripesIn(KeyRange range) {
     SeriesOrder order = series.order();
     int end = order.firstAfter(range.last());
@@ -117,22 +109,22 @@ public final class MemtableView {
         });
   }
 
-  /** Takes what to charge before the cursor makes room for the rows of a long series. */
+  @Override
   public SeriesSource open(Selection selection, LongConsumer charge) {
     return new MemtableCursor(this, series.order(), selection, START, charge);
   }
 
-  /** Returns how far this view reaches. Later views of one memtable have greater marks. */
+  @Override
   public int mark() {
     return lastAddress;
   }
 
-  /** Opens only the series that have a row after a mark, with all their rows. */
+  @Override
   public SeriesSource openWrittenSince(int mark, Selection selection) {
     return new MemtableCursor(this, series.order(), selection, mark, Scratch::charge);
   }
 
-  /** Adds the code of every field that some row has. */
+  @Override
   public void collectFields(BitSet fields) {
     for (int shape = 0; shape < shapes.size(); shape++) {
       for (int field : fieldsOf(shape)) {

@@ -1,12 +1,12 @@
 package io.tallow.engine.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.CacheRoom;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.KeyRange;
 import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.ScanPlan;
@@ -61,7 +61,7 @@ final class LatestIndex {
       long heapBytes,
       boolean isWorthKeeping) {
     boolean isStartFor(Slice slice) {
-      List<MemtableView> memtables = slice.view().memtables();
+      List<UnflushedRows> memtables = slice.view().memtables();
       return version == slice.view().stamp().version()
           && minTime <= slice.selection().minTime()
           && maxTime <= slice.selection().maxTime()
@@ -127,8 +127,8 @@ final class LatestIndex {
     int[] marks = new int[view.memtables().size()];
     long maxTime = entry.maxTime;
     for (int i = 0; i < marks.length; i++) {
-      MemtableView memtable = view.memtables().get(i);
-      int seen = i < entry.marks.length ? entry.marks[i] : MemtableView.START;
+      UnflushedRows memtable = view.memtables().get(i);
+      int seen = i < entry.marks.length ? entry.marks[i] : UnflushedRows.START;
       marks[i] = memtable.mark();
       maxTime = Math.max(maxTime, Math.min(key.cutAt, memtable.extent().maxTime()));
       if (seen < marks[i]) {

@@ -1,10 +1,10 @@
 package io.tallow.engine.scan;
 
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.minutes.RecentMinutes;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.series.Extent;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.KeyRange;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The places that hold a region's rows at one moment, oldest first. Any thread may read it. */
 public record RegionView(
-    KeyRange range, Stamp stamp, Manifest manifest, List<MemtableView> memtables) {
+    KeyRange range, Stamp stamp, Manifest manifest, List<UnflushedRows> memtables) {
   /**
    * Places a view among all others.
    *

@@ -1,6 +1,6 @@
 package io.tallow.engine.scan;
 
-import static io.tallow.engine.memtable.MemtableView.ORDINARY_ROW_BYTES;
+import static io.tallow.engine.series.UnflushedRows.ORDINARY_ROW_BYTES;
 
 import io.tallow.engine.object.RunWriter;
 import io.tallow.engine.series.SeriesMerger;

@@ -1,6 +1,5 @@
 package io.tallow.engine.scan;
 
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.ObjectSummary;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.object.Stripe;
@@ -8,6 +7,7 @@ import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.engine.series.ValueRange;
 import io.tallow.model.KeyRange;
 import java.util.ArrayList;
@@ -169,7 +169,7 @@ public record Slice(RegionView view, List<Tile.Indexed> objects, Selection selec
     pieces.forEach(keys -> slices.add(part(keys, (work + unflushed) / pieces.size())));
   }
 
-  private MemtableView largestMemtable() {
+  private UnflushedRows largestMemtable() {
     return Collections.max(
         view.memtables(), Comparator.comparingLong(each -> each.extent().rowCount()));
   }
@@ -180,7 +180,7 @@ public record Slice(RegionView view, List<Tile.Indexed> objects, Selection selec
     objects.forEach(each -> stripes.add(each.index().stripesOf(selection)));
     for (ValueRange range : selection.values()) {
       ValueRanges.removeOutside(
-          range, stripes, view.memtables().stream().map(MemtableView::extent).toList());
+          range, stripes, view.memtables().stream().map(UnflushedRows::extent).toList());
     }
     List<StoredObject.Reading> readings = new ArrayList<>(objects.size());
     for (int i = 0; i < objects.size(); i++) {
@@ -207,7 +207,7 @@ public record Slice(RegionView view, List<Tile.Indexed> objects, Selection selec
 
   List<SeriesSource> unflushed(LongConsumer charge) {
     List<SeriesSource> sources = new ArrayList<>();
-    for (MemtableView memtable : view.memtables()) {
+    for (UnflushedRows memtable : view.memtables()) {
       if (selection.overlaps(memtable.extent())) {
         sources.add(memtable.open(selection, charge));
       }

@@ -3,7 +3,6 @@ package io.tallow.engine.scan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.correction.NewRows;
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.object.StoredRollup;
 import io.tallow.engine.series.Extent;
@@ -12,6 +11,7 @@ import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.engine.series.TagMatcher;
 import io.tallow.engine.series.TimeSet;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.KeyRange;
 import io.tallow.model.Rollup;
 import io.tallow.model.expression.Expression;
@@ -53,11 +53,11 @@ public record StaleBuckets(RegionView view, StoredRollup rollup, KeyRange keys, 
 
   /** Returns a rollup with the buckets of some memtables' selected rows stale too. */
   public static StoredRollup afterWrites(
-      StoredRollup rollup, List<MemtableView> memtables, Selection rows) {
+      StoredRollup rollup, List<UnflushedRows> memtables, Selection rows) {
     RollupQuery query = rollup.query();
     Set<TimeSet.Range> written = new HashSet<>();
     List<SeriesSource> scattered = new ArrayList<>();
-    for (MemtableView memtable : memtables) {
+    for (UnflushedRows memtable : memtables) {
       Extent extent = memtable.extent();
       double buckets = nanosIn(extent.minTime(), extent.maxTime()) / query.bucket().width();
       if (buckets
@@ -121,7 +121,7 @@ public record StaleBuckets(RegionView view, StoredRollup rollup, KeyRange keys, 
   double size() {
     return Stream.concat(
             view.manifest().objects().stream().map(StoredObject::extent),
-            view.memtables().stream().map(MemtableView::extent))
+            view.memtables().stream().map(UnflushedRows::extent))
         .mapToDouble(this::sizeIn)
         .sum();
   }
@@ -183,7 +183,7 @@ public record StaleBuckets(RegionView view, StoredRollup rollup, KeyRange keys, 
    * @param series gives the table and the conditions on tags
    * @param columnIds the aggregates that are wanted
    */
-  public CompletableFuture<MemtableView> compute(
+  public CompletableFuture<UnflushedRows> compute(
       ScanPlan series, int[] columnIds, Scanner scanner, Allotment allotment) {
     ScanPlan all = groupsOf(series, columnIds);
     var raw = List.of(view.within(keys));
@@ -241,7 +241,7 @@ public record StaleBuckets(RegionView view, StoredRollup rollup, KeyRange keys, 
    * Returns a view of the rollup in which these buckets have the given rows, in place of their
    * stored ones.
    */
-  RegionView viewWith(List<MemtableView> computed) {
+  RegionView viewWith(List<UnflushedRows> computed) {
     return new RegionView(
         keys,
         RegionView.Stamp.NONE,

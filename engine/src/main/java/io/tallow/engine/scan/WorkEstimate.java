@@ -1,8 +1,8 @@
 package io.tallow.engine.scan;
 
-import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
+import io.tallow.engine.series.UnflushedRows;
 import io.tallow.model.scan.ScanPlan;
 
 /**
@@ -42,7 +42,7 @@ public record WorkEstimate(double share, int perSeries) {
 
   long ofUnflushed(RegionView view, Selection selection) {
     long work = 0;
-    for (MemtableView memtable : view.memtables()) {
+    for (UnflushedRows memtable : view.memtables()) {
       if (selection.overlaps(memtable.extent())) {
         work +=
             (long)

@@ -18,6 +18,8 @@ import java.util.List;
  * @param defaultRegions the regions of a table that states no count, or 0 to suit the cluster
  * @param autoBalance whether regions are moved and split without being asked
  * @param heapBytes the heap that is this coordinator's own
+ * @param deputiesAlways whether a single cell has a deputy too. That only adds a hop, and is for
+ *     tests: see journal/deputies-watch.md.
  */
 public record CoordinatorConfig(
     NodeIdentity self,
@@ -30,7 +32,8 @@ public record CoordinatorConfig(
     Limits limits,
     VersionRange versions,
     String clusterId,
-    long heapBytes) {
+    long heapBytes,
+    boolean deputiesAlways) {
 
   public static final Duration DEFAULT_KEEP_RESULTS = Limits.DEFAULT.keepResults();
 
@@ -49,7 +52,8 @@ public record CoordinatorConfig(
         Limits.DEFAULT,
         VersionRange.OF_THIS_BUILD,
         "",
-        Runtime.getRuntime().maxMemory());
+        Runtime.getRuntime().maxMemory(),
+        false);
   }
 
   public CoordinatorConfig withLogQuorum(LogQuorum quorum) {
@@ -64,7 +68,8 @@ public record CoordinatorConfig(
         limits,
         versions,
         clusterId,
-        heapBytes);
+        heapBytes,
+        deputiesAlways);
   }
 
   public CoordinatorConfig withSilence(Duration duration) {
@@ -79,7 +84,8 @@ public record CoordinatorConfig(
         limits,
         versions,
         clusterId,
-        heapBytes);
+        heapBytes,
+        deputiesAlways);
   }
 
   public CoordinatorConfig withDefaultRegions(int count) {
@@ -94,7 +100,8 @@ public record CoordinatorConfig(
         limits,
         versions,
         clusterId,
-        heapBytes);
+        heapBytes,
+        deputiesAlways);
   }
 
   public CoordinatorConfig withAutoBalance(boolean on) {
@@ -109,7 +116,8 @@ public record CoordinatorConfig(
         limits,
         versions,
         clusterId,
-        heapBytes);
+        heapBytes,
+        deputiesAlways);
   }
 
   public CoordinatorConfig withKeepResults(Duration duration) {
@@ -125,7 +133,8 @@ public record CoordinatorConfig(
         changed,
         versions,
         clusterId,
-        heapBytes);
+        heapBytes,
+        deputiesAlways);
   }
 
   public CoordinatorConfig withVersions(VersionRange spoken) {
@@ -140,7 +149,8 @@ public record CoordinatorConfig(
         limits,
         spoken,
         clusterId,
-        heapBytes);
+        heapBytes,
+        deputiesAlways);
   }
 
   public CoordinatorConfig withClusterId(String id) {
@@ -155,7 +165,8 @@ public record CoordinatorConfig(
         limits,
         versions,
         id,
-        heapBytes);
+        heapBytes,
+        deputiesAlways);
   }
 
   public CoordinatorConfig withHeapBytes(long bytes) {
@@ -170,7 +181,24 @@ public record CoordinatorConfig(
         limits,
         versions,
         clusterId,
-        bytes);
+        bytes,
+        deputiesAlways);
+  }
+
+  public CoordinatorConfig withDeputiesAlways(boolean on) {
+    return new CoordinatorConfig(
+        self,
+        coordinators,
+        copies,
+        logQuorum,
+        silence,
+        defaultRegions,
+        autoBalance,
+        limits,
+        versions,
+        clusterId,
+        heapBytes,
+        on);
   }
 
   /** The fewest copies that anything is written with (S11). */

@@ -88,6 +88,7 @@ final class SimulatedCluster {
   /** For coordinators that start from now on. */
   int copies = 3;
 
+  boolean deputiesAlways = Boolean.getBoolean("tallow.deputies");
   LogQuorum logQuorum = LogQuorum.THREE_OF_FOUR;
   DiskSettings diskSettings = DiskSettings.SMALL;
 
@@ -238,6 +239,15 @@ final class SimulatedCluster {
         .filter(machine -> !routers.containsKey(machine))
         .map(machine -> clients.get(machine).isOn(feature))
         .toList();
+  }
+
+  /** Returns whom a storage or disk node takes for its deputy, or null. */
+  Machine deputyOf(Machine machine) {
+    Address deputy = clients.get(machine).deputy().orElse(null);
+    return nodes.keySet().stream()
+        .filter(other -> other.address().equals(deputy))
+        .findFirst()
+        .orElse(null);
   }
 
   /** For the machine's next start. */
@@ -435,6 +445,7 @@ final class SimulatedCluster {
                 environment,
                 CoordinatorConfig.of(identity, coordinators, copies)
                     .withLogQuorum(logQuorum)
+                    .withDeputiesAlways(deputiesAlways)
                     .withVersions(build),
                 consensus.join(node.name(), machine, loop));
         if (inNewPlaces) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param wallNanos the time by which rows may expire, or {@link #UNKNOWN_TIME}
  * @param version the committed cluster version
  * @param retention null from a leader before 0.5.1, and for a node that has no use for it
+ * @param deputy the disk node that talks to the leader for this one, or null if none does
  */
 public record Probe(
     Address leader,
@@ -23,7 +24,8 @@ public record Probe(
     long wallNanos,
     Advice advice,
     @Since(value = 3, hint = true) int version,
-    @Since(value = 5, hint = true) @Nullable Retention retention)
+    @Since(value = 5, hint = true) @Nullable Retention retention,
+    @Since(value = 6, hint = true) @Nullable Address deputy)
     implements Request<Probe.Reply> {
   /** The time while no other node has confirmed a clock. Nothing has expired by then. */
   public static final long UNKNOWN_TIME = 0;
@@ -34,7 +36,7 @@ public record Probe(
 
   public Probe(
       Address leader, int holdMillis, long lease, long index, long wallNanos, Advice advice) {
-    this(leader, holdMillis, lease, index, wallNanos, advice, 0, null);
+    this(leader, holdMillis, lease, index, wallNanos, advice, 0, null, null);
   }
 
   /**

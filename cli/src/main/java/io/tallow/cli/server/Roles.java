@@ -162,6 +162,7 @@ final class Roles {
         CoordinatorConfig.of(self, coordinators, whole ? 1 : shared.copies())
             .withClusterId(clusterId)
             .withHeapBytes(whole ? heap() / 3 : heap())
+            .withDeputiesAlways(Boolean.getBoolean("tallow.deputies"))
             .withAutoBalance(!shared.noBalance);
     if (shared.logQuorum != null) {
       config = config.withLogQuorum(shared.logQuorum);

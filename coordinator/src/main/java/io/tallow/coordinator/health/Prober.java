@@ -83,6 +83,7 @@ public final class Prober {
   private final Health health;
   private final Advisor advisor;
   private final ProbeHolds holds;
+  private final Deputies deputies;
   private final Listener listener;
   private final Map<String, Line> lines = new HashMap<>();
 
@@ -104,6 +105,11 @@ public final class Prober {
     health = liveness.health;
     holds = new ProbeHolds(health, config.self().name(), term.random());
     advisor = new Advisor(committed, liveness, fitness, config.self());
+    deputies = new Deputies(committed, health, config);
+  }
+
+  public Deputies deputies() {
+    return deputies;
   }
 
   /** Every node gets a full period, except those that may have failed with the last leader. */
@@ -137,6 +143,8 @@ public final class Prober {
     if (predecessor != null) {
       health.silentFor(predecessor.host(), term.nanoTime() - predecessor.silentFrom());
     }
+    deputies.review();
+    term.every(Health.REVIEW_PERIOD, deputies::review);
     connectGradually(firstProbes);
     term.every(ADVICE_PERIOD, advisor::refresh);
   }
@@ -197,6 +205,7 @@ public final class Prober {
     }
 
     ClusterTime time = clock.announced();
+    NodeIdentity deputy = deputies.of(node);
     Probe probe =
         new Probe(
             config.self().address(),
@@ -208,7 +217,8 @@ public final class Prober {
             committed.version(),
             node.role() == Role.STORAGE || node.role() == Role.GATEWAY
                 ? clock.retention(time)
-                : null);
+                : null,
+            deputy == null ? null : deputy.address());
     int number = ++line.probes;
     if (line.destination == null) {
       line.destination = term.destination(node.identity().address());

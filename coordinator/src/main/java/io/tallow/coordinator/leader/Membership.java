@@ -3,6 +3,7 @@ package io.tallow.coordinator.leader;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Deputies;
 import io.tallow.coordinator.health.Finding;
 import io.tallow.coordinator.health.HealthState;
 import io.tallow.coordinator.health.Liveness;
@@ -67,6 +68,10 @@ final class Membership implements Prober.Listener {
             workspace.clock(),
             this);
     watchdog = new Watchdog(term, state, liveness, workspace.fitness(), config, this::revoke);
+  }
+
+  Deputies deputies() {
+    return prober.deputies();
   }
 
   void start(@Nullable Predecessor predecessor) {

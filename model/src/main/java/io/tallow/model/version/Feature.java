@@ -17,6 +17,9 @@ public enum Feature {
   /** Messages and log records carry the committed index that their sender knows. */
   STAMPS(6),
 
+  /** In a cluster of several cells, one disk node talks to the leader for each. */
+  DEPUTIES(6),
+
   /** A backup is one checkpoint, and a restore fills many tables at once. */
   CHECKPOINTS(6);
 

@@ -46,6 +46,7 @@ public final class CoordinatorClient {
   /** Since when every call has been refused, and no probe has come. */
   private @Nullable Long refusedSince;
 
+  private @Nullable Address deputy;
   private volatile @Nullable Address lastHeard;
   private volatile int version = VersionRange.OF_THIS_BUILD.oldest();
 
@@ -77,6 +78,18 @@ public final class CoordinatorClient {
   /** Takes a committed cluster version, from a probe or the catalog feed. */
   public void learnVersion(int committed) {
     version = Math.max(version, committed);
+  }
+
+  /**
+   * The disk node that talks to the leader for this one, as the last probe said. It may be this
+   * node, and it may have failed, so a caller must be ready to turn to the leader.
+   */
+  public Optional<Address> deputy() {
+    return Optional.ofNullable(deputy);
+  }
+
+  void learnDeputy(@Nullable Address named) {
+    deputy = named;
   }
 
   /** The leader whose probe came last. Any thread may ask. */

@@ -91,6 +91,7 @@ public final class Presence {
   public CompletableFuture<Probe.Reply> answer(Probe probe) {
     probed = true;
     coordinator.learnVersion(probe.version());
+    coordinator.learnDeputy(probe.deputy());
     coordinator.heardFrom(probe.leader());
 
     Duration hold = Duration.ofMillis(probe.holdMillis());

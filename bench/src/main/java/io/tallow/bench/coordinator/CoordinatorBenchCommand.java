@@ -45,11 +45,13 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     description = {
       "Drives three real coordinators with stand-in nodes that hold no data.",
-      "Each host has storage nodes and a disk node, and one in five a gateway. It needs Linux, and"
-          + " a limit of 12 open files for each host."
+      "Each host has storage nodes and a disk node, and one in five a gateway. It needs Linux with"
+          + " `ss`, and a limit of 12 open files for each host."
     })
 public final class CoordinatorBenchCommand implements Callable<Integer> {
   private static final Duration LIMIT = Duration.ofSeconds(60);
+  private static final String UNPLANNED_LEADER =
+      "the leader changed without a fault, so its load was not measured";
   private static final Pattern LOOP_THREAD = Pattern.compile("coordinator-\\d+-1");
 
   @SuppressWarnings("NullAway.Init")
@@ -74,7 +76,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
   @Option(names = "--changes", description = "Schema changes a minute.")
   int changesAMinute = 3750;
 
-  @Option(names = "--seconds", description = "The steady phase. Half as much warms up before it.")
+  @Option(names = "--seconds", description = "The steady phase. Twice as much goes before it.")
   int seconds = 40;
 
   @Option(names = "--tls", description = "Use TLS between all nodes.")
@@ -110,6 +112,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
       int nodePort = firstPort + Coordinators.PORTS;
       try (var fleet = new StandInFleet(coordinators, nodePort, hosts, storagePerHost, 1)) {
         build(fleet, traffic);
+        measureCalm(coordinators);
         traffic.start(changesAMinute);
         measureSteadyState(coordinators, fleet, traffic, logs);
         measureFailures(fleet);
@@ -176,6 +179,25 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     return hosts / 5;
   }
 
+  private void measureCalm(Coordinators coordinators) throws IOException {
+    say("changing nothing");
+    long leader = coordinators.leader().pid();
+    Pause.sleep(Duration.ofSeconds(seconds));
+    LinkUse before = LinkUse.of(leader);
+    Pause.sleep(Duration.ofSeconds(seconds).dividedBy(2));
+    LinkUse after = LinkUse.of(leader);
+    if (coordinators.leader().pid() != leader) {
+      throw new IOException(UNPLANNED_LEADER);
+    }
+    noteLink("in calm", after.since(before));
+    note("leader, connections", after.connections().size());
+  }
+
+  private void noteLink(String when, LinkUse.Rate rate) {
+    note("leader " + when + ", packets/s", rate.packets());
+    note("leader " + when + ", Mbit/s", rate.megabits());
+  }
+
   private void measureSteadyState(
       Coordinators coordinators, StandInFleet fleet, SchemaTraffic traffic, Path logs)
       throws IOException {
@@ -183,6 +205,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     long terms = countTerms(logs);
     long leader = coordinators.leader().pid();
     Pause.sleep(Duration.ofSeconds(seconds).dividedBy(2));
+    LinkUse link = LinkUse.of(leader);
     traffic.takeLatencies();
     fleet.takeWaits();
     double loopCpu = ProcessUsage.cpuSeconds(leader, LOOP_THREAD);
@@ -190,7 +213,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     long start = System.nanoTime();
     Pause.sleep(Duration.ofSeconds(seconds));
     if (coordinators.leader().pid() != leader || countTerms(logs) != terms) {
-      throw new IOException("the leader changed without a fault, so its load was not measured");
+      throw new IOException(UNPLANNED_LEADER);
     }
     note("leader, cores", (ProcessUsage.cpuSeconds(leader) - cpu) / secondsSince(start));
     note(
@@ -203,6 +226,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     note(
         "request that a change affects p99, ms",
         fleet.takeWaits().getValueAtPercentile(99) / 1000.0);
+    noteLink("with changes", LinkUse.of(leader).since(link));
     note("listing all nodes, ms", medianMillis(coordinators, new AdminRequest.ListNodes()));
     note(
         "counting all regions, ms",

@@ -12,7 +12,6 @@ import io.tallow.wire.netty.Credentials;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.NettyNetwork;
 import io.tallow.wire.netty.Transport;
-import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.peers.PeerService;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Stamp;
@@ -69,26 +68,24 @@ record Loopback(
   }
 
   /** It has connections of its own, and sends nothing while its node has no power. */
-  CoordinatorClient clientOf(NodeIdentity node, NettyLoop loop) {
+  Network networkOf(NodeIdentity node, NettyLoop loop) {
     Network outgoing = transport.network(loop, new Address(node.address().host(), 0));
-    Network powered =
-        new Network() {
-          @Override
-          public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
-            return powerless.contains(node.address())
-                ? new CompletableFuture<>()
-                : outgoing.call(to, request, timeout);
-          }
+    return new Network() {
+      @Override
+      public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
+        return powerless.contains(node.address())
+            ? new CompletableFuture<>()
+            : outgoing.call(to, request, timeout);
+      }
 
-          @Override
-          public Stamp stamp() {
-            return new Stamp();
-          }
+      @Override
+      public Stamp stamp() {
+        return new Stamp();
+      }
 
-          @Override
-          public void serve(Handler handler) {}
-        };
-    return new CoordinatorClient(loop, powered, coordinators);
+      @Override
+      public void serve(Handler handler) {}
+    };
   }
 
   static Transport transportWith(@Nullable Path credentials) throws IOException {
@@ -105,7 +102,9 @@ record Loopback(
     var service = new PeerService(network, node::handle);
     loop.execute(() ->
         network.serve(request ->
-            node.isPowered() ? answer(request, service, loop) : new CompletableFuture<>()));
+            node.isPowered()
+                ? answer(request, service, loop).thenCompose(node::unlessPowerIsLost)
+                : new CompletableFuture<>()));
     network.listen(node.identity.address().host());
   }
 

@@ -120,11 +120,11 @@ public final class Shard implements Callable<Integer> {
   private void build(Loopback loopback, int host, NettyLoop loop) throws IOException {
     NodeIdentity disk = loopback.identity(Role.DISK, host, Loopback.DISK_SLOT);
     List<StandIn> own = new ArrayList<>();
-    own.add(new StandInDisk(disk, loop, loopback.clientOf(disk, loop)));
+    own.add(new StandInDisk(disk, loop, loopback));
     for (int i = 0; i < storagePerHost; i++) {
       NodeIdentity identity =
           loopback.identity(Role.STORAGE, host, Loopback.FIRST_STORAGE_SLOT + i);
-      own.add(new StandInStorage(identity, loop, loopback.clientOf(identity, loop), events));
+      own.add(new StandInStorage(identity, loop, loopback, events));
     }
     for (StandIn node : own) {
       loopback.listen(node, loop);

@@ -4,9 +4,11 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
+import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.node.Presence;
 import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,14 +21,16 @@ abstract class StandIn {
 
   final NodeIdentity identity;
   final Loop loop;
+  final Network network;
   final CoordinatorClient coordinator;
   final Presence presence;
   private volatile boolean powered = true;
 
-  StandIn(NodeIdentity identity, Loop loop, CoordinatorClient coordinator) {
+  StandIn(NodeIdentity identity, NettyLoop loop, Loopback loopback) {
     this.identity = identity;
     this.loop = loop;
-    this.coordinator = coordinator;
+    network = loopback.networkOf(identity, loop);
+    coordinator = new CoordinatorClient(loop, network, loopback.coordinators());
     presence = new Presence(loop, coordinator, this::state);
   }
 
@@ -48,10 +52,7 @@ abstract class StandIn {
   final CompletableFuture<?> handle(Request<?> request) {
 
     return request instanceof Probe probe
-        ? presence
-            .answer(probe)
-            .thenApply(StandIn::withOwnCores)
-            .thenCompose(this::unlessPowerIsLost)
+        ? presence.answer(probe).thenApply(StandIn::withOwnCores)
         : CompletableFuture.completedFuture(answer(request));
   }
 
@@ -82,7 +83,7 @@ abstract class StandIn {
         });
   }
 
-  private CompletableFuture<Probe.Reply> unlessPowerIsLost(Probe.Reply reply) {
+  final <R> CompletableFuture<R> unlessPowerIsLost(R reply) {
     return powered ? CompletableFuture.completedFuture(reply) : new CompletableFuture<>();
   }
 

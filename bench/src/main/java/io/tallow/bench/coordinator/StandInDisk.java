@@ -9,8 +9,7 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionDuties;
 import io.tallow.wire.Request;
-import io.tallow.wire.node.CoordinatorClient;
-import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.netty.NettyLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -26,8 +25,8 @@ final class StandInDisk extends StandIn {
 
   private RegionDuties regions = RegionDuties.NONE;
 
-  StandInDisk(NodeIdentity identity, Loop loop, CoordinatorClient coordinator) {
-    super(identity, loop, coordinator);
+  StandInDisk(NodeIdentity identity, NettyLoop loop, Loopback loopback) {
+    super(identity, loop, loopback);
   }
 
   @Override

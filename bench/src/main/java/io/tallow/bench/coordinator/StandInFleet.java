@@ -108,7 +108,7 @@ final class StandInFleet implements AutoCloseable {
       NodeIdentity identity = loopback.identity(Role.GATEWAY, number, Loopback.GATEWAY_SLOT);
       var gateway =
           new StandInGateway(
-              identity, loop, loopback.clientOf(identity, loop), number == 0 ? this::follow : null);
+              identity, loop, loopback, number == 0 ? this::follow : null);
       loopback.listen(gateway, loop);
       loop.execute(gateway::start);
       gateways.add(gateway);

@@ -7,9 +7,8 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
+import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.node.CatalogReader;
-import io.tallow.wire.node.CoordinatorClient;
-import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,10 +26,10 @@ final class StandInGateway extends StandIn {
 
   StandInGateway(
       NodeIdentity identity,
-      Loop loop,
-      CoordinatorClient coordinator,
+      NettyLoop loop,
+      Loopback loopback,
       @Nullable Consumer<CatalogDelta> listener) {
-    super(identity, loop, coordinator);
+    super(identity, loop, loopback);
     this.listener = listener;
   }
 

@@ -14,8 +14,7 @@ import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.TableOrders;
 import io.tallow.wire.TableRevision;
-import io.tallow.wire.node.CoordinatorClient;
-import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.netty.NettyLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,8 +53,8 @@ final class StandInStorage extends StandIn {
   private boolean hasRolled;
 
   StandInStorage(
-      NodeIdentity identity, Loop loop, CoordinatorClient coordinator, Shard.Events events) {
-    super(identity, loop, coordinator);
+      NodeIdentity identity, NettyLoop loop, Loopback loopback, Shard.Events events) {
+    super(identity, loop, loopback);
     this.events = events;
   }
 

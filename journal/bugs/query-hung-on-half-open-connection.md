@@ -6,4 +6,4 @@
 
 **Fix.** The caller's kernel probes such a connection after each second of silence.
 
-**Test.** `SocketsTest` checks the options.
+**Since 0.6.0** the caller sends a frame instead, and only while calls wait. `NettyNetworkTest` holds that.

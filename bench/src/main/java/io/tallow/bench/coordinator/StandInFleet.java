@@ -106,9 +106,7 @@ final class StandInFleet implements AutoCloseable {
     for (int number = 0; number < count; number++) {
       NettyLoop loop = gatewayLoops.get(number % gatewayLoops.size());
       NodeIdentity identity = loopback.identity(Role.GATEWAY, number, Loopback.GATEWAY_SLOT);
-      var gateway =
-          new StandInGateway(
-              identity, loop, loopback, number == 0 ? this::follow : null);
+      var gateway = new StandInGateway(identity, loop, loopback, number == 0 ? this::follow : null);
       loopback.listen(gateway, loop);
       loop.execute(gateway::start);
       gateways.add(gateway);

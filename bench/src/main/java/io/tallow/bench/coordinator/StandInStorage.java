@@ -52,8 +52,7 @@ final class StandInStorage extends StandIn {
   private long entries;
   private boolean hasRolled;
 
-  StandInStorage(
-      NodeIdentity identity, NettyLoop loop, Loopback loopback, Shard.Events events) {
+  StandInStorage(NodeIdentity identity, NettyLoop loop, Loopback loopback, Shard.Events events) {
     super(identity, loop, loopback);
     this.events = events;
   }

@@ -41,6 +41,7 @@ public final class NettyNetwork implements Network {
   private final NettyLoop loop;
   private final SharedReplies sharedReplies;
   private final UnsentReplies unsentReplies;
+  private final KeepAlives keepAlives;
 
   private final Address address;
   private final ConnectionSharing sharing = new ConnectionSharing();
@@ -69,6 +70,7 @@ public final class NettyNetwork implements Network {
     this.transport = transport;
     this.loop = loop;
     this.sharedReplies = new SharedReplies(loop);
+    this.keepAlives = new KeepAlives(loop);
     this.address = address;
   }
 
@@ -191,7 +193,13 @@ public final class NettyNetwork implements Network {
         closeIdle(CONNECTIONS_ALWAYS_KEPT, IDLE_LIMIT);
       }
       connection =
-          new Outbound(transport, loop, lane.to(), lane.traffic(), () -> connections.remove(lane));
+          new Outbound(
+              transport,
+              loop,
+              lane.to(),
+              lane.traffic(),
+              keepAlives,
+              () -> connections.remove(lane));
       connections.put(lane, connection);
       connection.open();
     }

@@ -1,5 +1,7 @@
 package io.tallow.wire.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to another node, and the calls in flight on it. Once closed it stays closed. */
-final class Outbound extends Link {
+final class Outbound extends Link implements KeepAlives.Connection {
   private static final Duration GREETING_LIMIT = Duration.ofSeconds(10);
 
   private final Transport transport;
@@ -32,6 +34,7 @@ final class Outbound extends Link {
 
   private final Address peer;
   private final Traffic traffic;
+  private final KeepAlives keepAlives;
   private final Runnable onClose;
   private final CompletableFuture<Hello> greeting = new CompletableFuture<>();
   private final LongObjectMap<Call<?>> calls = new LongObjectHashMap<>();
@@ -42,6 +45,8 @@ final class Outbound extends Link {
   private long unsentBytes;
   private long nextCallId;
   private long usedAt;
+  private long sentAt;
+  private KeepAlives.@Nullable Kept kept;
   private @Nullable Channel greeted;
   private boolean closed;
 
@@ -122,12 +127,18 @@ final class Outbound extends Link {
     }
   }
 
-  Outbound(Transport transport, NettyLoop loop, Address peer, Traffic traffic, Runnable onClose) {
-
+  Outbound(
+      Transport transport,
+      NettyLoop loop,
+      Address peer,
+      Traffic traffic,
+      KeepAlives keepAlives,
+      Runnable onClose) {
     this.transport = transport;
     this.loop = loop;
     this.peer = peer;
     this.traffic = traffic;
+    this.keepAlives = keepAlives;
     this.onClose = onClose;
   }
 
@@ -169,7 +180,32 @@ final class Outbound extends Link {
     } else {
       send(frame);
     }
+    noteCalls(now);
     return call;
+  }
+
+  private void noteCalls(long now) {
+    sentAt = now;
+    if (kept != null && traffic != Traffic.USUAL) {
+      kept.watchCalls();
+    }
+  }
+
+  @Override
+  public boolean hasCalls() {
+    return !calls.isEmpty();
+  }
+
+  @Override
+  public long sentAt() {
+    return sentAt;
+  }
+
+  /** Every release ignores the cancelling of a call that was never made. */
+  @Override
+  public void sendKeepAlive() {
+    sentAt = loop.nanoTime();
+    send(Frames.cancel(requireNonNull(greeted).alloc(), nextCallId++));
   }
 
   void noteUse() {
@@ -224,7 +260,7 @@ final class Outbound extends Link {
 
   private void connect(InetAddress host) {
     ChannelFuture connecting =
-        Sockets.client(loop, traffic)
+        Sockets.client(loop)
             .handler(
                 new ChannelInitializer<>() {
                   @Override
@@ -254,6 +290,8 @@ final class Outbound extends Link {
       useSocket(theirs, transport.stamp());
       unsent.values().forEach(this::send);
       unsent.clear();
+      kept = keepAlives.keep(peer.host(), this);
+      noteCalls(loop.nanoTime());
     } else {
       channel.close();
     }
@@ -266,7 +304,9 @@ final class Outbound extends Link {
     }
     closed = true;
     onClose.run();
-
+    if (kept != null) {
+      kept.closed();
+    }
     unsent.clear();
     List<Call<?>> failed = List.copyOf(calls.values());
     calls.clear();

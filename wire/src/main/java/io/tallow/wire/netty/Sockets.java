@@ -19,6 +19,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -35,7 +36,13 @@ public final class Sockets {
   /** A fresh attempt finds a healed network sooner than the kernel's doubling retries do. */
   private static final int CONNECT_TIMEOUT_MILLIS = 1_500;
 
-  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 4_000;
+  /** A connection between nodes closes once sent data has waited this long to be acknowledged. */
+  static final Duration UNACKNOWLEDGED_LIMIT = Duration.ofSeconds(4);
+
+  /**
+   * A caller sends {@link KeepAlives} more often, so the kernel's only find those that are gone.
+   */
+  private static final int ABANDONED_SECONDS = 300;
 
   /** Sooner than the half minute after which firewalls and tunnels may forget an idle path. */
   private static final int IDLE_SECONDS = 20;
@@ -109,7 +116,7 @@ public final class Sockets {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  static Bootstrap client(NettyLoop loop, Traffic traffic) {
+  static Bootstrap client(NettyLoop loop) {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(loop.eventLoop())
@@ -117,12 +124,6 @@ public final class Sockets {
             .option(ChannelOption.ALLOCATOR, loop.buffers)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
     options().forEach(bootstrap::option);
-    if (EPOLL && traffic == Traffic.BULK) {
-      // No pings travel here, so only a probe shows a waiting caller that the other end is gone.
-      bootstrap
-          .option(EpollChannelOption.TCP_KEEPIDLE, 1)
-          .option(EpollChannelOption.TCP_KEEPINTVL, 1);
-    }
     return bootstrap;
   }
 
@@ -151,8 +152,8 @@ public final class Sockets {
         ChannelOption.WRITE_BUFFER_WATER_MARK,
         new WriteBufferWaterMark(MAX_QUEUED_BYTES * 3 / 4, MAX_QUEUED_BYTES));
     if (EPOLL) {
-      put(options, EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
-      put(options, EpollChannelOption.TCP_KEEPIDLE, IDLE_SECONDS);
+      put(options, EpollChannelOption.TCP_USER_TIMEOUT, (int) UNACKNOWLEDGED_LIMIT.toMillis());
+      put(options, EpollChannelOption.TCP_KEEPIDLE, ABANDONED_SECONDS);
       put(options, EpollChannelOption.TCP_KEEPINTVL, 2);
     }
     return options;

@@ -22,6 +22,8 @@ import io.tallow.wire.RaftRequest.Deliver;
 import io.tallow.wire.RaftRequest.Delivered;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Network.Handler;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -320,6 +322,49 @@ class NettyNetworkTest {
     assertThat(work.handle((_, _) -> work.isCancelled()))
         .succeedsWithin(LONG.dividedBy(2))
         .isEqualTo(true);
+  }
+
+  /** Like a firewall that has forgotten a connection, the peer resets it when next sent a byte. */
+  @Test
+  void aBulkCallFailsSoonAfterTheOtherEndOfItsConnectionIsGone() throws IOException {
+    try (var port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var address = new Address(port.getInetAddress().getHostAddress(), port.getLocalPort());
+      var bulk = new StorageRequest.Brief(List.of(), false);
+      var reply =
+          completedFuture(0)
+              .thenComposeAsync(_ -> caller.network.call(address, bulk, LONG), caller.loop);
+
+      try (Socket peer = port.accept()) {
+        peer.setSoTimeout(10_000);
+        var frames = new DataInputStream(peer.getInputStream());
+        byte[] hello = frames.readNBytes(frames.readInt());
+        new DataOutputStream(peer.getOutputStream()).writeInt(hello.length);
+        peer.getOutputStream().write(hello);
+        frames.skipNBytes(frames.readInt());
+
+        assertThat(frames.readInt()).as("the length of a keep-alive").isEqualTo(Long.BYTES);
+        peer.setSoLinger(true, 0);
+      }
+
+      assertThat(kind(reply)).isEqualTo(Kind.LOST);
+    }
+  }
+
+  @Test
+  void aBulkCallThatOutlastsItsKeepAlivesIsAnswered() throws IOException {
+    Node server = new Node(transport("one"));
+    server.serving(_ ->
+        server
+            .loop
+            .sleep(Duration.ofMillis(1500))
+            .thenApply(_ -> new StorageRequest.Briefed(List.of())));
+    var bulk = new StorageRequest.Brief(List.of(), false);
+
+    assertThat(
+            completedFuture(0)
+                .thenComposeAsync(
+                    _ -> caller.network.call(server.address, bulk, LONG), caller.loop))
+        .succeedsWithin(LONG);
   }
 
   @Test

@@ -139,6 +139,17 @@ public final class FleetOptions {
   public int outsideFaultSeconds;
 
   @Option(
+      names = "--until-file",
+      paramLabel = "FILE",
+      description = "Stop waiting for your faults as soon as this file exists.")
+  public @Nullable Path untilFile;
+
+  @Option(
+      names = "--probed-tenants",
+      description = "Probe only so many of this generator's tenants, of all sizes. By default all.")
+  public @Nullable Integer probedTenants;
+
+  @Option(
       names = "--probe-every",
       paramLabel = "MS",
       description = "How often, then. A shorter blind time cannot be told from this.")
@@ -186,6 +197,8 @@ public final class FleetOptions {
         storedSeconds >= ControlRoomLoad.LEAST_STORED_SECONDS || !injects(FaultKind.Action.HOG),
         "a hog needs --stored of at least " + ControlRoomLoad.LEAST_STORED_SECONDS);
     require(probeMillis > 0, "--probe-every must be at least 1");
+    require(probedTenants == null || probedTenants > 0, "--probed-tenants must be at least 1");
+    require(untilFile == null || !peak, "--until-file does not go with --peak");
     require(connections > 0, "--connections must be at least 1");
     require(!backlog || storedSeconds >= 1800, "--backlog needs --stored of at least 1800");
     require(

@@ -22,6 +22,8 @@ import io.tallow.client.Rows;
 import io.tallow.client.Sql;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.util.stream.IntStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -85,8 +87,7 @@ public final class FleetRun implements AutoCloseable {
         options.outsideFaultSeconds > 0
             || !options.faults.stream().allMatch(fault -> fault.action().isLoad());
     probes =
-        load.ownTenants().stream()
-            .filter(_ -> probing)
+        evenSample(load.ownTenants(), options.probedTenants).stream().filter(_ -> probing)
             .map(tenant -> new TenantProbe(load, tenant))
             .toList();
   }
@@ -282,7 +283,10 @@ public final class FleetRun implements AutoCloseable {
       long offsetMillis = Hashes.below(options.probeMillis, options.seed, probe.tenant().index());
       repeat(Clock.now() + offsetMillis * 1000, options.probeMillis, probe::round);
     }
-    Pause.sleep(Duration.ofSeconds(options.outsideFaultSeconds));
+    long end = Clock.now() + options.outsideFaultSeconds * Clock.SECOND;
+    while (Clock.now() < end && (options.untilFile == null || !Files.exists(options.untilFile))) {
+      Pause.sleep(Duration.ofMillis(200));
+    }
   }
 
   /** Shows the largest tenant's average power by farm, after checking it. */
@@ -340,6 +344,12 @@ public final class FleetRun implements AutoCloseable {
   @Override
   public void close() {
     load.close();
+  }
+
+  /** Tenants come in order of size, so this has the largest and some of every size. */
+  private static List<Tenant> evenSample(List<Tenant> tenants, @Nullable Integer most) {
+    int count = most == null ? tenants.size() : Math.min(most, tenants.size());
+    return IntStream.range(0, count).mapToObj(i -> tenants.get(i * tenants.size() / count)).toList();
   }
 
   private static History history(FleetOptions options) throws IOException {

@@ -113,6 +113,11 @@ final class Timeline {
     return percentileMillis(99, fault.since(), fault.end() + Clock.SECOND);
   }
 
+  /** The load reaches every region each second, so this covers those that are not probed. */
+  double slowestSeconds(Fault fault) {
+    return percentileMillis(100, fault.since(), fault.end() + Clock.SECOND) / 1e3;
+  }
+
   /** The seconds until the end of the fault's last second that was not calm. */
   double secondsUntilCalm(Fault fault) {
     return span(fault.since(), fault.end() + Clock.SECOND)

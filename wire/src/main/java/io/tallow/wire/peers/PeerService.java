@@ -10,6 +10,7 @@ import io.tallow.wire.PeerRequest.Relayed;
 import io.tallow.wire.Request;
 import io.tallow.wire.layout.Replies;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.netty.Costs;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.Arrays;
@@ -89,6 +90,9 @@ public final class PeerService implements Network.Handler {
       case PeerRequest.Ping _ -> CompletableFuture.completedFuture(Done.DONE);
 
       case Relay relay -> {
+        if (!(relay.request() instanceof PeerRequest.Ping)) {
+          Costs.countRelayedCall();
+        }
         CompletableFuture<?> call =
             direct.call(relay.to(), relay.request(), Duration.ofMillis(relay.timeoutMillis()));
         yield Network.passCancel(

@@ -13,10 +13,11 @@ class TsbsTest {
   @Test
   void everyQueryGetsTheGeneratorsAnswer(SqlCluster cluster) throws IOException {
     String options =
-        "bench peers --workload=tsbs_cpu,tsbs_iot --hosts=40 --repeat=1 --warm-up=0 --duration=0 --url=";
+        "bench peers --workload=tsbs_cpu,tsbs_iot,year --hosts=40 --repeat=1 --warm-up=0 --duration=0 --url=";
     String report =
         Programs.run(Programs.tallow(List.of((options + cluster.http().url()).split(" "))));
     assertThat(report)
-        .contains("Every answer was right", "| high-cpu-all", "| breakdown-frequency");
+        .contains(
+            "Every answer was right", "| high-cpu-all", "| breakdown-frequency", "| Power curve");
   }
 }

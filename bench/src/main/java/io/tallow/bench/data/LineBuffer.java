@@ -30,6 +30,14 @@ public final class LineBuffer {
     return append(text.getBytes(UTF_8));
   }
 
+  /** A copy without spare room. */
+  public LineBuffer trimmed() {
+    var copy = new LineBuffer();
+    copy.bytes = toBytes();
+    copy.length = length;
+    return copy;
+  }
+
   public void clear() {
     length = 0;
   }

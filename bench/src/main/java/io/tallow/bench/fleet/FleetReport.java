@@ -216,7 +216,8 @@ public final class FleetReport {
             "Median",
             "Worst",
             "Probe alone",
-            "Worst p99, ms", "Slowest, s",
+            "Worst p99, ms",
+            "Slowest, s",
             "Calm after, s",
             "Worst was");
     faults.stream()
@@ -231,7 +232,8 @@ public final class FleetReport {
                 BlindTime.of(sorted.getLast(), rounds),
                 BlindTime.ofProbeAlone(sorted.getLast(), rounds),
                 sorted.stream().mapToDouble(timeline::p99Millis).max().orElseThrow(),
-                sorted.stream().mapToDouble(timeline::slowestSeconds).max().orElseThrow(), sorted.stream().mapToDouble(timeline::secondsUntilCalm).max().orElseThrow(),
+                sorted.stream().mapToDouble(timeline::slowestSeconds).max().orElseThrow(),
+                sorted.stream().mapToDouble(timeline::secondsUntilCalm).max().orElseThrow(),
                 sorted.getLast().detail()));
     return table;
   }

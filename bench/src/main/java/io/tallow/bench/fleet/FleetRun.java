@@ -23,7 +23,6 @@ import io.tallow.client.Sql;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
-import java.util.stream.IntStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of the reference load, as steps that the benchmark and the demo take in this order. */
@@ -87,7 +87,8 @@ public final class FleetRun implements AutoCloseable {
         options.outsideFaultSeconds > 0
             || !options.faults.stream().allMatch(fault -> fault.action().isLoad());
     probes =
-        evenSample(load.ownTenants(), options.probedTenants).stream().filter(_ -> probing)
+        evenSample(load.ownTenants(), options.probedTenants).stream()
+            .filter(_ -> probing)
             .map(tenant -> new TenantProbe(load, tenant))
             .toList();
   }
@@ -349,7 +350,9 @@ public final class FleetRun implements AutoCloseable {
   /** Tenants come in order of size, so this has the largest and some of every size. */
   private static List<Tenant> evenSample(List<Tenant> tenants, @Nullable Integer most) {
     int count = most == null ? tenants.size() : Math.min(most, tenants.size());
-    return IntStream.range(0, count).mapToObj(i -> tenants.get(i * tenants.size() / count)).toList();
+    return IntStream.range(0, count)
+        .mapToObj(i -> tenants.get(i * tenants.size() / count))
+        .toList();
   }
 
   private static History history(FleetOptions options) throws IOException {

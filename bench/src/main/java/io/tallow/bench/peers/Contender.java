@@ -6,7 +6,8 @@ enum Contender {
   TALLOW3("Tallow, three copies"),
   QUESTDB("QuestDB"),
   VICTORIAMETRICS("VictoriaMetrics"),
-  INFLUXDB("InfluxDB");
+  INFLUXDB("InfluxDB"),
+  DUCKDB("DuckDB");
 
   final String label;
 
@@ -18,7 +19,11 @@ enum Contender {
     return this != TALLOW && this != TALLOW3;
   }
 
-  boolean speaksSql() {
-    return !isPeer() || this == QUESTDB;
+  boolean runs(PeersCommand.Workload workload) {
+    return switch (this) {
+      case TALLOW, TALLOW3, QUESTDB -> true;
+      case VICTORIAMETRICS, INFLUXDB -> !workload.needsSql();
+      case DUCKDB -> workload == PeersCommand.Workload.YEAR;
+    };
   }
 }

@@ -29,6 +29,10 @@ final class DataSet implements Feed {
   static final int TICKS_AN_HOUR = Math.ceilDiv(3_600, TICK_SECONDS);
   static final String NARROW_TABLE = "readings";
 
+  /** The hour's last ticks are left for the writes between queries. */
+  static final int LOADED_TICKS = TICKS_AN_HOUR - 40;
+
+  private static final int FARMS = TURBINES / FARM_SIZE;
   private static final int WIDE_LINES = 3_000;
   private static final int NARROW_LINES = 5_000;
   private static final List<String> TURBINE_NAMES = names("t%04d", TURBINES);
@@ -41,6 +45,7 @@ final class DataSet implements Feed {
   final List<Field> fields;
 
   private final long seed;
+  private int liveWrites;
   private final byte[][] tableNames = new byte[ALL_TABLES][];
   private final byte[][] tags = new byte[TURBINES][];
   private final byte[][] sensors = new byte[ALL_TABLES * FIELDS][];
@@ -130,6 +135,22 @@ final class DataSet implements Feed {
       }
       lines.append(end);
     }
+  }
+
+  /** Renders the next rows of one farm in the first table. Answers count them from now on. */
+  void renderLive(LineBuffer lines) {
+    int first = liveWrites % FARMS * FARM_SIZE;
+    int tick = ticks(first);
+    for (int turbine = first; turbine < first + FARM_SIZE; turbine++) {
+      appendRow(lines, 0, turbine, tick);
+      lines.append(" " + second(tick) + "000000000\n");
+    }
+    liveWrites++;
+  }
+
+  /** How many ticks of a turbine's hour have been written. */
+  int ticks(int turbine) {
+    return LOADED_TICKS + Math.ceilDiv(liveWrites - turbine / FARM_SIZE, FARMS);
   }
 
   private void appendRow(LineBuffer lines, int table, int turbine, int tick) {

@@ -18,6 +18,9 @@ interface Database {
 
   Points read(Question question, Reply answer) throws IOException;
 
+  /** Brings the data to its final form, and returns the bytes of one copy, without logs. */
+  long compact() throws IOException;
+
   static URI loopback(int port) {
     return URI.create("http://127.0.0.1:" + port);
   }

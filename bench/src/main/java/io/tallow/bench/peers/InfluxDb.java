@@ -84,10 +84,10 @@ final class InfluxDb implements Database, Server {
                   .formatted(data.field(field), hour);
           case Question.Raw raw -> SqlAnswers.raw(raw, data);
           case Question.FarmAverages(int farm, int field) ->
-              "SELECT mean(%s) FROM m00 WHERE farm = '%s' AND %s GROUP BY time(1m), turbine"
+              "SELECT mean(%s) FROM m00 WHERE farm = '%s' AND %s GROUP BY time(1m), turbine fill(none)"
                   .formatted(data.field(field), DataSet.farm(farm), hour);
           case Question.FleetSums(int field) ->
-              "SELECT sum(%s) FROM m00 WHERE %s GROUP BY time(1m), farm"
+              "SELECT sum(%s) FROM m00 WHERE %s GROUP BY time(1m), farm fill(none)"
                   .formatted(data.field(field), hour);
           case Question.Totals totals -> SqlAnswers.totals("", totals, data) + " GROUP BY farm";
         };

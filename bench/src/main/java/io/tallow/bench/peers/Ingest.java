@@ -9,14 +9,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Writes a data set to a database, tick after tick, as fast as it is taken. */
 final class Ingest {
   static final int CONNECTIONS = 16;
+  private static final long MOST_BYTES_AHEAD = 6L << 30;
 
   private final Server server;
   private final Feed data;
+  private final Map<Integer, LineBuffer> rendered = new ConcurrentHashMap<>();
   private int nextRequest;
 
   Ingest(Server server, Feed data) {
@@ -39,8 +43,11 @@ final class Ingest {
         CONNECTIONS,
         lines -> {
           for (int request; (request = claim(deadline, mostTicks)) >= 0; lines.clear()) {
-            data.render(lines, request);
-            server.write(lines);
+            LineBuffer ready = rendered.remove(request);
+            if (ready == null) {
+              data.render(lines, request);
+            }
+            server.write(ready == null ? lines : ready);
           }
         });
     server.awaitVisible();
@@ -52,9 +59,10 @@ final class Ingest {
     run(Duration.ofHours(1), 2);
     run(warmUp, mostTicks / 2);
     int before = ticks();
+    int lastTick = renderAhead(mostTicks);
     double cpu = server.cpuSeconds();
     long start = Clock.now();
-    run(time, mostTicks);
+    run(time, lastTick);
     double seconds = Clock.secondsSince(start);
     double cpuSeconds = server.cpuSeconds() - cpu;
     double millions = (ticks() - before) * data.samplesPerTick() / 1e6;
@@ -64,6 +72,27 @@ final class Ingest {
     figures.put(
         new Measure("Ingest, " + workload + ", the same a busy core", true), millions / cpuSeconds);
     return figures;
+  }
+
+  /**
+   * Rendering a body takes longer than a fast server needs to store it, so the timed ones are made
+   * beforehand. Returns the tick at which they end, for lack of memory or of ticks.
+   */
+  private int renderAhead(int mostTicks) throws IOException {
+    var sample = new LineBuffer();
+    data.render(sample, nextRequest);
+    long room = Math.min(MOST_BYTES_AHEAD, Runtime.getRuntime().maxMemory() / 2);
+    long fitting = room / sample.length() / data.requestsPerTick();
+    int last = (int) Math.min(mostTicks, ticks() + Math.max(1, fitting));
+    Parallel.forEach(
+        IntStream.range(nextRequest, last * data.requestsPerTick()).boxed().toList(),
+        Runtime.getRuntime().availableProcessors(),
+        request -> {
+          var lines = new LineBuffer();
+          data.render(lines, request);
+          rendered.put(request, lines.trimmed());
+        });
+    return last;
   }
 
   private synchronized int claim(long deadline, int mostTicks) {

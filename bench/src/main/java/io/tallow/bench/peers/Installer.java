@@ -12,12 +12,21 @@ import java.util.List;
  */
 public record Installer(Path folder) {
   private static final String QUESTDB_VERSION = "9.3.4";
+  private static final String DUCKDB_VERSION = "1.5.6.0";
   private static final String KEYS = "/usr/share/keyrings/debian-archive-keyring.gpg";
 
   Path questDb() throws IOException {
-    Path jar = folder.resolve("questdb-" + QUESTDB_VERSION + ".jar");
+    return maven("org.questdb", "questdb", QUESTDB_VERSION);
+  }
+
+  Path duckDb() throws IOException {
+    return maven("org.duckdb", "duckdb_jdbc", DUCKDB_VERSION);
+  }
+
+  private Path maven(String group, String name, String version) throws IOException {
+    Path jar = folder.resolve(name + "-" + version + ".jar");
     if (!Files.exists(jar)) {
-      String artifact = "-Dartifact=org.questdb:questdb:" + QUESTDB_VERSION;
+      String artifact = "-Dartifact=" + String.join(":", group, name, version);
       run(List.of("mvn", "-q", "-B", "dependency:copy", artifact, "-DoutputDirectory=" + folder));
     }
     return jar;

@@ -7,6 +7,7 @@ import io.tallow.bench.load.Clock;
 import io.tallow.bench.tsbs.CpuOnly;
 import io.tallow.bench.tsbs.Trucks;
 import io.tallow.bench.tsbs.UseCase;
+import io.tallow.bench.tsbs.Year;
 import io.tallow.client.Programs;
 import io.tallow.client.ScratchFolder;
 import java.io.IOException;
@@ -31,7 +32,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false,
     description =
-        "Runs the same bytes and queries against Tallow, QuestDB, VictoriaMetrics and InfluxDB,"
+        "Runs the same bytes and queries against Tallow, QuestDB, VictoriaMetrics, InfluxDB and DuckDB,"
             + " in turn, on the same cores. Needs Linux, Maven and apt.",
     footer = {
       "%nExamples:",
@@ -39,7 +40,7 @@ import picocli.CommandLine.Option;
       "  tallow bench peers --only tallow --workload narrow --repeat 1"
     })
 public final class PeersCommand implements Callable<Integer> {
-  private static final int SERVER_CORES = 4;
+  static final int SERVER_CORES = 4;
   private static final int FEWEST_HOSTS = 40;
 
   enum Workload {
@@ -49,9 +50,10 @@ public final class PeersCommand implements Callable<Integer> {
     QUERIES,
     TSBS_INGEST,
     TSBS_CPU,
-    TSBS_IOT;
+    TSBS_IOT,
+    YEAR;
 
-    boolean isTsbs() {
+    boolean needsSql() {
       return compareTo(TSBS_INGEST) >= 0;
     }
   }
@@ -79,10 +81,14 @@ public final class PeersCommand implements Callable<Integer> {
 
   @Option(
       names = "--hosts",
-      description = "Hosts in TSBS's cpu-only data. Its iot data has a quarter as many trucks.")
+      description =
+          "Hosts in TSBS's cpu-only data. Its iot data has a quarter as many trucks, and the year a tenth as many turbines.")
   private int hosts = 4000;
 
-  @Option(names = "--query", paramLabel = "REGEX", description = "Only these of TSBS's queries.")
+  @Option(
+      names = "--query",
+      paramLabel = "REGEX",
+      description = "Only these queries of TSBS or the year.")
   private Pattern queryNames = Pattern.compile(".*");
 
   @Option(names = "--url", description = "Measure only this running Tallow.")
@@ -111,10 +117,10 @@ public final class PeersCommand implements Callable<Integer> {
     for (int round = 0; round < repeat; round++) {
       for (Workload workload : workloads) {
         for (Contender contender : url == null ? contenders : Set.of(Contender.TALLOW)) {
-          if (!workload.isTsbs()) {
+          if (contender.runs(workload) && workload.needsSql()) {
+            runUseCase(workload, contender, pin, scores);
+          } else if (contender.runs(workload)) {
             run(workload, contender, pin, scores);
-          } else if (contender.speaksSql()) {
-            runTsbs(workload, contender, pin, scores);
           }
         }
       }
@@ -152,13 +158,19 @@ public final class PeersCommand implements Callable<Integer> {
     }
   }
 
-  private void runTsbs(Workload workload, Contender contender, List<String> pin, Scoreboard scores)
+  private void runUseCase(
+      Workload workload, Contender contender, List<String> pin, Scoreboard scores)
       throws IOException {
     boolean queried = workload != Workload.TSBS_INGEST;
     UseCase data =
-        workload == Workload.TSBS_IOT ? new Trucks(seed, hosts / 4) : new CpuOnly(seed, hosts);
+        switch (workload) {
+          case YEAR -> new Year(seed, hosts / 10);
+          case TSBS_IOT -> new Trucks(seed, hosts / 4);
+          default -> new CpuOnly(seed, hosts);
+        };
+
     try (var scratch = new ScratchFolder("tallow-peers");
-        SqlServer server = startSql(contender, new Site(scratch.path(), pin, queried))) {
+        SqlEngine server = startEngine(contender, new Site(scratch.path(), pin, queried))) {
       var trial =
           new TsbsTrial(
               contender,
@@ -186,6 +198,12 @@ public final class PeersCommand implements Callable<Integer> {
           new InfluxDb(site, data, installer().debian(debianRelease, "influxdb", "influxd"));
       default -> startSql(contender, site);
     };
+  }
+
+  private SqlEngine startEngine(Contender contender, Site site) throws IOException {
+    return contender == Contender.DUCKDB
+        ? new DuckDb(site, installer().duckDb())
+        : startSql(contender, site);
   }
 
   private SqlServer startSql(Contender contender, Site site) throws IOException {

@@ -1,5 +1,7 @@
 package io.tallow.bench.peers;
 
+import java.util.stream.IntStream;
+
 /** What is asked of every database. All but {@link Totals} are about one hour of one table. */
 sealed interface Question {
   int RAW_FIELDS = 5;
@@ -12,7 +14,7 @@ sealed interface Question {
     public Points expected(DataSet data) {
       var points = new Points();
       for (int turbine = 0; turbine < DataSet.TURBINES; turbine++) {
-        double value = value(data, field, turbine, DataSet.TICKS_AN_HOUR - 1);
+        double value = value(data, field, turbine, data.ticks(turbine) - 1);
         points.add(DataSet.turbine(turbine), Points.TIMELESS, value);
       }
       return points;
@@ -28,7 +30,7 @@ sealed interface Question {
     @Override
     public Points expected(DataSet data) {
       var points = new Points();
-      for (int tick = 0; tick < DataSet.TICKS_AN_HOUR; tick++) {
+      for (int tick = 0; tick < data.ticks(turbine); tick++) {
         for (int field = 0; field < RAW_FIELDS; field++) {
           points.add(
               data.fields.get(field).name(), data.second(tick), value(data, field, turbine, tick));
@@ -44,9 +46,8 @@ sealed interface Question {
     public Points expected(DataSet data) {
       var points = new Points();
       for (int each = farm * DataSet.FARM_SIZE; each < (farm + 1) * DataSet.FARM_SIZE; each++) {
-        for (int minute = 0; minute < 60; minute++) {
-          double average =
-              sum(data, field, each, minute) / (firstTick(minute + 1) - firstTick(minute));
+        for (int minute = 0; rows(data, each, minute) > 0; minute++) {
+          double average = sum(data, field, each, minute) / rows(data, each, minute);
           points.add(DataSet.turbine(each), data.origin + 60L * minute, average);
         }
       }
@@ -60,7 +61,7 @@ sealed interface Question {
     public Points expected(DataSet data) {
       var points = new Points();
       for (int each = 0; each < DataSet.TURBINES; each++) {
-        for (int minute = 0; minute < 60; minute++) {
+        for (int minute = 0; rows(data, each, minute) > 0; minute++) {
           String farm = DataSet.farm(each / DataSet.FARM_SIZE);
           points.add(farm, data.origin + 60L * minute, sum(data, field, each, minute));
         }
@@ -94,10 +95,13 @@ sealed interface Question {
   }
 
   private static double sum(DataSet data, int field, int turbine, int minute) {
-    int first = firstTick(minute);
-    return data.fields
-        .get(field)
-        .sum(data.position(0, turbine, first), firstTick(minute + 1) - first);
+    return IntStream.range(0, rows(data, turbine, minute))
+        .mapToDouble(row -> value(data, field, turbine, firstTick(minute) + row))
+        .sum();
+  }
+
+  private static int rows(DataSet data, int turbine, int minute) {
+    return Math.min(firstTick(minute + 1), data.ticks(turbine)) - firstTick(minute);
   }
 
   private static int firstTick(int minute) {

@@ -11,9 +11,6 @@ interface Server extends AutoCloseable {
   /** Returns when queries see every acknowledged row. */
   void awaitVisible() throws IOException;
 
-  /** Brings the data to its final form, and returns the bytes of one copy, without logs. */
-  long compact() throws IOException;
-
   /** The processor time that its processes have used. */
   double cpuSeconds() throws IOException;
 

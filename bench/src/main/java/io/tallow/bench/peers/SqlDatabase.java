@@ -18,6 +18,11 @@ record SqlDatabase(SqlServer server, DataSet data) implements Database {
   }
 
   @Override
+  public long compact() throws IOException {
+    return server.compact();
+  }
+
+  @Override
   public Points read(Question question, Reply answer) {
     return SqlAnswers.read(question, server.rows(answer), data);
   }

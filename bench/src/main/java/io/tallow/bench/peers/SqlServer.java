@@ -4,9 +4,10 @@ import io.tallow.client.Reply;
 import java.io.IOException;
 import tools.jackson.databind.JsonNode;
 
-/** A server that speaks SQL. */
-interface SqlServer extends Server {
-  Reply run(String sql) throws IOException;
+/** A server that speaks SQL, and can hold a {@link DataSet}. */
+interface SqlServer extends SqlEngine {
+  /** See {@link Database#compact}. */
+  long compact() throws IOException;
 
   JsonNode rows(Reply reply);
 

@@ -16,10 +16,10 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** One of TSBS's use cases on one freshly started server. */
+/** One use case on one freshly started server. */
 record TsbsTrial(
     Contender contender,
-    SqlServer server,
+    SqlEngine server,
     UseCase data,
     Scoreboard scores,
     Duration warmUp,
@@ -32,7 +32,7 @@ record TsbsTrial(
     prepare(false);
     var ingest = new Ingest(server, data);
     ingest
-        .time("TSBS " + data.name(), warmUp, time, 2 * data.loadedTicks())
+        .time(data.name(), warmUp, time, 2 * data.loadedTicks())
         .forEach((measure, value) -> scores.add(contender, measure, value));
     ask(data.total(ingest.ticks()));
   }
@@ -49,7 +49,7 @@ record TsbsTrial(
     for (var kind : kinds.entrySet()) {
       scores.add(
           contender,
-          new Measure(kind.getKey() + ", ms", false, "TSBS " + data.name()),
+          new Measure(kind.getKey() + ", ms", false, data.name()),
           medianMillis(kind.getValue(), time.dividedBy(16), FEWEST_TIMINGS));
     }
   }
@@ -71,10 +71,17 @@ record TsbsTrial(
           server.write(lines);
         });
     server.awaitVisible();
+    server.endLoad();
   }
 
   private void prepare(boolean indexed) throws IOException {
-    for (String statement : contender.isPeer() ? data.questDbSetup(indexed) : data.tallowSetup()) {
+    List<String> setup =
+        switch (contender) {
+          case QUESTDB -> data.questDbSetup(indexed);
+          case DUCKDB -> List.of();
+          default -> data.tallowSetup();
+        };
+    for (String statement : setup) {
       server.run(statement).orThrow();
     }
   }
@@ -95,7 +102,7 @@ record TsbsTrial(
 
   /** Checks the answer, and returns the milliseconds until its last byte. */
   private double ask(Query query) throws IOException {
-    String sql = contender.isPeer() ? query.questDb() : query.tallow();
+    String sql = contender == Contender.QUESTDB ? query.questDb() : query.tallow();
     long start = Clock.now();
     Reply reply = server.run(sql).orThrow();
     double millis = 1000 * Clock.secondsSince(start);

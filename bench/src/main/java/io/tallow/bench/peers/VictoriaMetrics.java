@@ -47,7 +47,11 @@ final class VictoriaMetrics implements Database, Server {
   @Override
   public void write(LineBuffer lines) throws IOException {
     http.post(Request.post("/write", lines.array(), lines.length())).orThrow();
-    samplesSent.add(data.samplesPerTick() / data.requestsPerTick());
+    long rows = 0;
+    for (int at = 0; at < lines.length(); at++) {
+      rows += lines.array()[at] == '\n' ? 1 : 0;
+    }
+    samplesSent.add(rows * data.fieldNames().size());
   }
 
   /** It acknowledges before it has parsed, so its own count of stored rows is what tells. */

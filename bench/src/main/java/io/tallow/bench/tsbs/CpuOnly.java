@@ -33,7 +33,7 @@ public final class CpuOnly extends UseCase {
   private final List<byte[]> series;
 
   public CpuOnly(long seed, int hosts) {
-    super(seed, hosts, 13);
+    super(seed, hosts, 13, TICK_SECONDS);
     var walk = new Walk(seed, new Walk.Shape(Walk.Notation.INTEGER, 0, 0, 100, 2, 0.4));
     fields =
         IntStream.range(0, METRICS.size())
@@ -67,7 +67,7 @@ public final class CpuOnly extends UseCase {
 
   @Override
   public String name() {
-    return "cpu-only";
+    return "TSBS cpu-only";
   }
 
   @Override

@@ -149,7 +149,7 @@ public final class Trucks extends UseCase {
   final Table diagnostics = new Table("diagnostics", fuel, load, status);
 
   public Trucks(long seed, int count) {
-    super(seed, count, 26);
+    super(seed, count, 26, TICK_SECONDS);
   }
 
   private Truck truck(int index) {
@@ -168,7 +168,7 @@ public final class Trucks extends UseCase {
 
   @Override
   public String name() {
-    return "iot";
+    return "TSBS iot";
   }
 
   /** On average: 16 fields, less the lost rows and the missing values. */

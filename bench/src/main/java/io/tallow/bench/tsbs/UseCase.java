@@ -13,33 +13,37 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Devices that report every 10 seconds, which is called a tick, and the queries about them. */
+/** Devices that report at a fixed interval, which is called a tick, and the queries about them. */
 public abstract class UseCase implements Feed {
+  /** That of TSBS. */
   static final int TICK_SECONDS = 10;
+
   static final int MINUTE = 60;
   static final int HOUR = 3600;
   static final int DAY = 24 * HOUR;
   private static final int DEVICES_IN_LIVE_WRITE = 50;
 
   /** Leaves room for the live writes, which run faster than the clock. */
-  private static final int SPARE_HOURS = 24;
+  private static final int SPARE_TICKS = 8640;
 
   final int devices;
   final long seed;
   final SplittableRandom random;
   private final long origin;
   private final int hours;
+  private final int tickSeconds;
   private long liveRows;
 
   /** The ticks from the first up to the last, which is left out. */
   record Window(int from, int to, String condition) {}
 
-  UseCase(long seed, int devices, int hours) {
+  UseCase(long seed, int devices, int hours, int tickSeconds) {
+    this.tickSeconds = tickSeconds;
     this.seed = seed;
     this.devices = devices;
     this.hours = hours;
     random = new SplittableRandom(seed);
-    origin = (Clock.second() - (long) (hours + SPARE_HOURS) * HOUR) / DAY * DAY;
+    origin = (Clock.second() - (long) hours * HOUR - (long) SPARE_TICKS * tickSeconds) / DAY * DAY;
   }
 
   public abstract String name();
@@ -58,7 +62,7 @@ public abstract class UseCase implements Feed {
   abstract void appendRows(LineBuffer lines, int device, int tick, byte[] end);
 
   public int loadedTicks() {
-    return hours * HOUR / TICK_SECONDS;
+    return hours * HOUR / tickSeconds;
   }
 
   @Override
@@ -92,7 +96,7 @@ public abstract class UseCase implements Feed {
   }
 
   long second(int tick) {
-    return origin + (long) tick * TICK_SECONDS;
+    return origin + (long) tick * tickSeconds;
   }
 
   long bucket(int tick, int seconds) {
@@ -112,8 +116,8 @@ public abstract class UseCase implements Feed {
   Window anyWindow(int seconds) {
     int from = random.nextInt(hours * HOUR - seconds);
     return new Window(
-        Math.ceilDiv(from, TICK_SECONDS),
-        Math.ceilDiv(from + seconds, TICK_SECONDS),
+        Math.ceilDiv(from, tickSeconds),
+        Math.ceilDiv(from + seconds, tickSeconds),
         "time >= %s AND time < %s"
             .formatted(Times.literal(origin + from), Times.literal(origin + from + seconds)));
   }

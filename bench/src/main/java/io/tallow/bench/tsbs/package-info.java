@@ -1,6 +1,6 @@
 /**
- * The data and queries of the Time Series Benchmark Suite's cpu-only and iot cases, with their
- * answers.
+ * The data and queries of the Time Series Benchmark Suite's cpu-only and iot cases, and of a year
+ * of turbines, with their answers.
  */
 @NullMarked
 package io.tallow.bench.tsbs;

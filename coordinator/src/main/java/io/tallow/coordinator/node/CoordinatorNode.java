@@ -197,7 +197,8 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   public List<Metric> metrics() {
     List<Metric> metrics = new ArrayList<>(leader == null ? List.of() : leader.metrics());
     metrics.add(Metric.of("tallow_is_leader", "1 on the leader", leader == null ? 0 : 1));
-    metrics.add(Metric.of("tallow_led_term", "The latest term that this process has led", term));
+    metrics.add(
+        Metric.of("tallow_led_term", "The latest term that this process has led", (double) term));
     return metrics;
   }
 

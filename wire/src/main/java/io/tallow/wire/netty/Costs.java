@@ -25,7 +25,10 @@ public final class Costs {
     return List.of(
         Metric.of(
             "tallow_messages_total", "Calls and replies sent to nodes", MESSAGES.doubleValue()),
-        Metric.of("tallow_relayed_total", "Calls passed on between nodes that cannot reach each other, without pings", RELAYED.doubleValue()),
+        Metric.of(
+            "tallow_relayed_total",
+            "Calls passed on between nodes that cannot reach each other, without pings",
+            RELAYED.doubleValue()),
         Metric.of("tallow_timers_total", "Timers set on the node's loops", TIMERS.doubleValue()),
         Metric.of(
             "tallow_allocated_bytes_total", "Bytes allocated on the heap", (double) allocated));

@@ -108,7 +108,7 @@ final class ModelCoordinator implements Network.Handler {
     stampShown = request.stamp();
     List<LogDuty> logDuties = new ArrayList<>();
     logs.forEach((lease, log) ->
-        logDuties.add(new LogDuty(lease, log.trimmedBefore, List.copyOf(log.segments), false)));
+        logDuties.add(new LogDuty(lease, log.trimmedBefore, List.copyOf(log.segments), false, 0)));
     List<RegionDuty> regionDuties = new ArrayList<>();
     regions.forEach((regionId, placement) -> {
       if (request.regionIds() != null

@@ -66,6 +66,14 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   /** Says that a node runs, although its loop is too busy to answer probes. */
   record Busy(String node, long bootId) implements CoordinatorRequest<Done> {}
 
+  /** Other nodes' requests, which a deputy sends together. */
+  @Since(6)
+  record Gathered(List<CoordinatorRequest<?>> requests)
+      implements CoordinatorRequest<GatheredAnswers> {
+    /** For how long a sound leader may wait for others to share a Raft entry with them. */
+    public static final int HOLD_MILLIS = 100;
+  }
+
   /** A lease, and the Raft index at which it was granted. Its log has no segment yet. */
   record Lease(long id, long index) {}
 
@@ -399,14 +407,25 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * @param regionIds the regions that it has a folder for, or null to leave regions out
    * @param stamp the last one that came with its duties
    * @param known the placements that need not be sent again
+   * @param editions those of the logs whose segments need not be sent again
    */
   record FetchDuties(
       String disk,
       List<Long> leases,
       @Nullable List<Long> regionIds,
       @Since(value = 4, hint = true) @Nullable CatalogStamp stamp,
-      @Since(value = 5, hint = true) RegionDuties.@Nullable Known known)
+      @Since(value = 5, hint = true) RegionDuties.@Nullable Known known,
+      @Since(value = 6, hint = true) @Nullable List<Long> editions)
       implements CoordinatorRequest<DiskDuties> {
+    public FetchDuties(
+        String disk,
+        List<Long> leases,
+        @Nullable List<Long> regionIds,
+        @Nullable CatalogStamp stamp,
+        RegionDuties.@Nullable Known known) {
+      this(disk, leases, regionIds, stamp, known, null);
+    }
+
     public FetchDuties(String disk, List<Long> leases, @Nullable List<Long> regionIds) {
       this(disk, leases, regionIds, null, null);
     }

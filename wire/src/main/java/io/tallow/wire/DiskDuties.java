@@ -28,16 +28,27 @@ public record DiskDuties(
     return new DiskDuties(draining, logs, regions, with, unchanged, latestMiss);
   }
 
+  public DiskDuties with(LogDuties whole) {
+    return new DiskDuties(draining, whole.all(), regions, stamp, unchanged, latestMiss);
+  }
+
   /**
    * A lease's log. Nobody needs its entries before {@code trimmedBefore} any more.
    *
    * @param misplaced whether its writer should replace this disk node, for its rack or its cell
+   * @param edition stands for these segments, which are left out for a node that has them. It is 0
+   *     from a leader before 0.6.0.
    */
   public record LogDuty(
       long lease,
       long trimmedBefore,
       List<Segment> segments,
-      @Since(value = 3, hint = true) boolean misplaced) {}
+      @Since(value = 3, hint = true) boolean misplaced,
+      @Since(value = 6, hint = true) long edition) {
+    LogDuty with(List<Segment> whole) {
+      return new LogDuty(lease, trimmedBefore, whole, misplaced, edition);
+    }
+  }
 
   public record RegionDuty(long regionId, Placement placement) {}
 }

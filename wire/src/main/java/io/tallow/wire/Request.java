@@ -4,6 +4,7 @@ package io.tallow.wire;
 public sealed interface Request<R>
     permits Probe,
         PeerRequest,
+        DeputyRequest,
         CoordinatorRequest,
         StorageRequest,
         DiskRequest,

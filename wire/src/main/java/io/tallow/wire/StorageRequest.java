@@ -97,7 +97,12 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * @param index the highest that the node has taken for this region
    * @param endEntry when RELEASED, one past the region's last log entry (S8)
    */
-  record RegionStatus(long regionId, long epoch, long index, RegionState state, long endEntry) {}
+  record RegionStatus(long regionId, long epoch, long index, RegionState state, long endEntry) {
+    /** Whether the region serves under a table's orders. A later epoch has its own (S7). */
+    public boolean confirms(long orderedEpoch, long orderedAt) {
+      return epoch == orderedEpoch && index >= orderedAt && state == RegionState.SERVING;
+    }
+  }
 
   /** OPENING and RELEASING are unsettled: send a fresh spec again. */
   enum RegionState {

@@ -21,6 +21,11 @@ public record TableOrders(
     long undropWindowNanos) {
   public static final int SINCE = 5;
 
+  /** The same orders for these regions. */
+  public TableOrders of(List<Long> regions) {
+    return new TableOrders(regions, revision, mark, pending, undropWindowNanos);
+  }
+
   /**
    * The specs as of an index. {@code held} gives a region's last, by its id. A region is left out
    * if that lacks the version which the revision needs.

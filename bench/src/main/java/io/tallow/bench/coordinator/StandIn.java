@@ -38,6 +38,7 @@ abstract class StandIn {
 
   abstract Probe.Reply state();
 
+  /** Gives the reply, or a future of it. */
   abstract Object answer(Request<?> request);
 
   /** Without power, its connections stay open and it answers nothing. */
@@ -53,7 +54,13 @@ abstract class StandIn {
 
     return request instanceof Probe probe
         ? presence.answer(probe).thenApply(StandIn::withOwnCores)
-        : CompletableFuture.completedFuture(answer(request));
+        : asFuture(answer(request));
+  }
+
+  private static CompletableFuture<?> asFuture(Object answer) {
+    return answer instanceof CompletableFuture<?> later
+        ? later
+        : CompletableFuture.completedFuture(answer);
   }
 
   final <R> CompletableFuture<R> ask(CoordinatorRequest<R> request) {

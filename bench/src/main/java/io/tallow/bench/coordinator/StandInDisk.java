@@ -1,14 +1,17 @@
 package io.tallow.bench.coordinator;
 
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.DeputyRequest;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.DiskHealth;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Done;
+import io.tallow.wire.LogDuties;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionDuties;
 import io.tallow.wire.Request;
+import io.tallow.wire.deputy.Deputy;
 import io.tallow.wire.netty.NettyLoop;
 import java.time.Duration;
 import java.util.List;
@@ -20,13 +23,16 @@ final class StandInDisk extends StandIn {
   private static final Duration REGION_PERIOD = Duration.ofSeconds(20);
   private static final DiskHealth HEALTH = new DiskHealth(false, true, 0, 0, Long.MAX_VALUE);
 
+  private final Deputy deputy;
+
   /** What a real node would hold by now, and name in its next request. */
-  private List<Long> leases = List.of();
+  private LogDuties logs = LogDuties.NONE;
 
   private RegionDuties regions = RegionDuties.NONE;
 
   StandInDisk(NodeIdentity identity, NettyLoop loop, Loopback loopback) {
     super(identity, loop, loopback);
+    deputy = new Deputy(loop, network, coordinator);
   }
 
   @Override
@@ -37,16 +43,18 @@ final class StandInDisk extends StandIn {
   }
 
   private void fetchLogDuties() {
-    ask(new CoordinatorRequest.FetchDuties(identity.name(), leases, null))
-        .thenAccept(
-            duties -> leases = duties.logs().stream().map(DiskDuties.LogDuty::lease).toList());
+    LogDuties before = logs;
+    List<Long> leases = before.all().stream().map(DiskDuties.LogDuty::lease).toList();
+    ask(new CoordinatorRequest.FetchDuties(
+            identity.name(), leases, null, null, null, before.editions()))
+        .thenAccept(duties -> logs = before.after(duties));
   }
 
   private void fetchRegionDuties() {
     RegionDuties before = regions;
     RegionDuties.Known known = before.known();
     ask(new CoordinatorRequest.FetchDuties(
-            identity.name(), List.of(), known.regionIds(), null, known))
+            identity.name(), List.of(), known.regionIds(), null, known, logs.editions()))
         .thenAccept(duties -> regions = before.after(duties));
   }
 
@@ -58,6 +66,7 @@ final class StandInDisk extends StandIn {
   @Override
   Object answer(Request<?> request) {
     return switch (request) {
+      case DeputyRequest<?> forLeader -> deputy.handle(forLeader);
       case DiskRequest.FenceLog log -> emptyFrom(log.firstEntry());
       case DiskRequest.WitnessPact _ -> new DiskRequest.PactRecord(false);
       default -> Done.DONE;

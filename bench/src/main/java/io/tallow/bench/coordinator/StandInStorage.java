@@ -33,7 +33,7 @@ final class StandInStorage extends StandIn {
   private static final Duration FLUSH_AGE = Duration.ofMinutes(3);
   private static final Duration TRIM_PERIOD = FLUSH_AGE.dividedBy(12);
   private static final int MOST_VERSION_CHECKS = 2;
-  private static final int MOST_REGIONS_FOR_UNHURRIED_FLUSHES = 450;
+  private static final int MOST_REGIONS_FOR_UNHURRIED_FLUSHES = 225;
 
   /** For each region, on average, between two requests that a change affects. */
   private static final Duration REQUEST_GAP = Duration.ofMillis(100);

@@ -1,5 +1,7 @@
 package io.tallow.coordinator.disks;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -8,9 +10,11 @@ import io.tallow.coordinator.state.PlacedRegions;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.RegionDuties;
+import io.tallow.wire.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,16 +26,20 @@ public final class Duties {
       Context context,
       ClusterState state,
       SegmentDisks segments,
+      SegmentEditions editions,
       CoordinatorRequest.FetchDuties request) {
     Map<Long, Lease> leases = new TreeMap<>();
     state.leases().onDisk(request.disk()).forEach(lease -> leases.put(lease.id(), lease));
     request.leases().forEach(id -> leases.computeIfAbsent(id, state.leases()::find));
 
     List<DiskDuties.LogDuty> logs = new ArrayList<>();
+    Set<Long> knownEditions = Set.copyOf(requireNonNullElse(request.editions(), List.of()));
     Lease surplus = segments.surplusOn(request.disk());
     leases.forEach((id, lease) -> {
       boolean misplaced = lease.equals(surplus) || segments.isMisplaced(lease, request.disk());
-      logs.add(new DiskDuties.LogDuty(id, state.retainedFrom(lease), lease.segments(), misplaced));
+      long edition = editions.of(lease);
+      List<Segment> news = knownEditions.contains(edition) ? List.of() : lease.segments();
+      logs.add(new DiskDuties.LogDuty(id, state.retainedFrom(lease), news, misplaced, edition));
     });
 
     Node disk = state.findNode(request.disk());

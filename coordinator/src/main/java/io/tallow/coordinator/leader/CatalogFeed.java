@@ -7,6 +7,7 @@ import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Change;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
+import io.tallow.wire.Role;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -108,7 +109,7 @@ final class CatalogFeed {
   }
 
   private void requestRound(boolean urgent) {
-    long pause = lastRoundSize * (urgent ? URGENT_NANOS_PER_POLL : NANOS_PER_POLL);
+    long pause = urgent ? lastRoundSize * URGENT_NANOS_PER_POLL : audience() * NANOS_PER_POLL;
     long due = lastRoundAt + Math.min(pause, LONGEST_PAUSE.toNanos());
     if (nextRound != null) {
       if (nextRoundAt <= due) {
@@ -118,6 +119,11 @@ final class CatalogFeed {
     }
     nextRoundAt = due;
     nextRound = term.schedule(Duration.ofNanos(Math.max(0, due - term.nanoTime())), this::round);
+  }
+
+  /** A deputy's poll stands for many gateways. */
+  private int audience() {
+    return Math.max(lastRoundSize, workspace.committed().cluster().nodes(Role.GATEWAY).size());
   }
 
   private void round() {

@@ -9,6 +9,7 @@ import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Duties;
 import io.tallow.coordinator.disks.SegmentDisks;
+import io.tallow.coordinator.disks.SegmentEditions;
 import io.tallow.coordinator.health.LastHandOver;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.health.Succession;
@@ -44,6 +45,7 @@ public final class Leader {
   private final FatalRewrites fatalRewrites;
   private final StorageRequests storage;
   private final SegmentDisks segmentDisks;
+  private final SegmentEditions editions;
   private final Tickets tickets;
   private final SchemaRequests schemas;
   private final StatementTries tries;
@@ -106,6 +108,7 @@ public final class Leader {
     fatalRewrites = new FatalRewrites(workspace);
     storage = new StorageRequests(workspace, fatalRewrites);
     segmentDisks = new SegmentDisks(term, workspace.context());
+    editions = new SegmentEditions(committed.cluster(), term.random());
     locks = new LockManager(workspace);
     tickets = new Tickets(workspace.term(), workspace.config().limits().keepResults());
     schemas = new SchemaRequests(workspace, locks, tickets);
@@ -264,8 +267,11 @@ public final class Leader {
       case CoordinatorRequest.NoteTry r -> tries.note(r);
       case CoordinatorRequest.FetchDuties r ->
           workspace.answerAtLeisure(() ->
-              Duties.of(workspace.context(), workspace.committed().cluster(), segmentDisks, r));
+              Duties.of(
+                  workspace.context(), workspace.committed().cluster(), segmentDisks, editions, r));
       case CoordinatorRequest.Busy r -> membership.busy(r);
+      case CoordinatorRequest.Gathered _ ->
+          throw new IllegalStateException("the node takes gathered requests apart");
       case AdminRequest<?> r -> admin.handle(r);
     };
   }

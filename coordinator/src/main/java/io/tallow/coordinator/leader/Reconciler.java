@@ -168,7 +168,7 @@ final class Reconciler {
     this.workspace = workspace;
     this.membership = membership;
     term = workspace.term();
-    tables = new TableRounds(workspace);
+    tables = new TableRounds(workspace, membership.deputies());
     repeats = new LoopShare(term, () -> REPEATS_PERCENT);
     committed = workspace.committed().cluster();
     queues = new OrderQueues(term, this::followers);

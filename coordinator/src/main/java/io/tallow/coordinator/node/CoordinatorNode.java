@@ -25,6 +25,7 @@ import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.Codec;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
+import io.tallow.wire.GatheredAnswers;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
@@ -350,6 +351,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
     if (request instanceof PeerRequest.Identify) {
       return presence.identify();
+    }
+    if (request instanceof CoordinatorRequest.Gathered gathered) {
+      return GatheredAnswers.of(gathered, this::handle);
     }
     if (request instanceof CoordinatorRequest.FetchDuties fetch
         && CatalogStamp.BEYOND_ALL.equals(fetch.stamp())) {

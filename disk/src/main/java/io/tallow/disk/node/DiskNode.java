@@ -12,6 +12,7 @@ import io.tallow.disk.upkeep.VoidPacts;
 import io.tallow.disk.upkeep.WithdrawalNotes;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.DeputyRequest;
 import io.tallow.wire.DiskHealth;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.DiskRequest.AppendEntries;
@@ -33,6 +34,7 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
+import io.tallow.wire.deputy.Deputy;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.node.Presence;
 import io.tallow.wire.node.SyncTimer;
@@ -132,6 +134,7 @@ public final class DiskNode {
     final WriterGate gate;
     final Upkeep upkeep;
     final Presence presence;
+    final Deputy deputy = new Deputy(environment.loop(), environment.network(), coordinator);
     final SyncTimer syncTimer = new SyncTimer(environment);
 
     Service(LogStore logs, ObjectFolders objects) {
@@ -202,6 +205,7 @@ public final class DiskNode {
       try {
         return switch (request) {
           case DiskRequest<?> own -> serve(own);
+          case DeputyRequest<?> forLeader -> deputy.handle(forLeader);
           case PeerRequest.Identify _ -> presence.identify();
           case Probe probe -> {
             gate.setStandingAside(probe.advice().standAside());

@@ -17,6 +17,7 @@ import io.tallow.wire.DiskRequest;
 import io.tallow.wire.DiskRequest.CompareFolders;
 import io.tallow.wire.DiskRequest.Listings;
 import io.tallow.wire.Done;
+import io.tallow.wire.LogDuties;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionDuties;
@@ -60,6 +61,7 @@ public final class Upkeep {
   private final ObjectRepair objectRepair;
 
   private RegionDuties regionDuties = RegionDuties.NONE;
+  private LogDuties logDuties = LogDuties.NONE;
   private boolean isDraining;
   private boolean logsChecked;
   private boolean restoringLogs;
@@ -179,14 +181,17 @@ public final class Upkeep {
   private CompletableFuture<DiskDuties> fetchDuties(
       List<Long> leases, @Nullable List<Long> regionIds) {
     RegionDuties.Known known = regionIds == null ? null : regionDuties.known();
+    LogDuties before = logDuties;
     return coordinator
         .call(
-            new FetchDuties(self.name(), leases, regionIds, stamp.latest(), known),
+            new FetchDuties(
+                self.name(), leases, regionIds, stamp.latest(), known, before.editions()),
             COORDINATOR_LIMIT)
         .thenApply(duties -> {
           stamp.note(duties.stamp());
           gate.open();
-          return duties;
+          logDuties = before.after(duties);
+          return duties.with(logDuties);
         });
   }
 

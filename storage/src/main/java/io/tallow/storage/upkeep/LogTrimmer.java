@@ -4,6 +4,7 @@ import io.tallow.storage.region.LogPosition;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.CoordinatorRequest.TrimLog;
 import io.tallow.wire.LogPressure;
+import java.time.Duration;
 import java.util.function.Supplier;
 
 /** Tells the coordinator how much of the lease's log no region needs any more (S14). */
@@ -12,6 +13,8 @@ final class LogTrimmer {
   private static final long TRIM_BYTES = 16 << 20;
 
   /** Less is trimmed so many times in a flush age. */
+  private static final Duration LIMIT = Duration.ofSeconds(2);
+
   private static final int TRIMS_PER_FLUSH_AGE = 12;
 
   private final Services services;
@@ -42,7 +45,7 @@ final class LogTrimmer {
     due = now + (long) (pause * Housekeeper.jitter(services.loop()));
     services
         .coordinator()
-        .call(new TrimLog(lease, needed.entry()), Housekeeper.PERIOD)
+        .call(new TrimLog(lease, needed.entry()), LIMIT)
         .whenComplete((_, failure) -> {
           isRunning = false;
           trimmedBefore = failure == null ? needed : trimmedBefore;

@@ -39,6 +39,7 @@ public final class CoordinatorClient {
   private final Loop loop;
   private final Network network;
   private final List<Address> coordinators;
+  private final DeputyCalls deputyCalls;
   private final Set<Call<?>> unanswered = new LinkedHashSet<>();
   private int favourite;
   private long probedAt;
@@ -54,6 +55,7 @@ public final class CoordinatorClient {
     this.loop = loop;
     this.network = network;
     this.coordinators = new ArrayList<>(coordinators);
+    deputyCalls = new DeputyCalls(loop, network, this);
   }
 
   /**
@@ -123,6 +125,16 @@ public final class CoordinatorClient {
    * time limit. The request may be carried out more than once, also after a failure.
    */
   public <R> CompletableFuture<R> call(CoordinatorRequest<R> request, Duration limit) {
+    // A deputy is only as current as the probes that name it.
+    CompletableFuture<R> forwarded =
+        deputy != null && loop.nanoTime() - probedAt < LONG_ABSENCE.toNanos()
+            ? deputyCalls.call(deputy, request, limit)
+            : null;
+    return forwarded == null ? callDirectly(request, limit) : forwarded;
+  }
+
+  /** The same, but never through a deputy. Cancelling the result ends the tries. */
+  public <R> CompletableFuture<R> callDirectly(CoordinatorRequest<R> request, Duration limit) {
     Call<R> call = new Call<>(request, limit);
     call.send();
     return call.reply;

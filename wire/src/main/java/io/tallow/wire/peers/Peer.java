@@ -3,6 +3,7 @@ package io.tallow.wire.peers;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.DeputyRequest;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.PeerRequest;
@@ -311,7 +312,13 @@ final class Peer implements Destination {
     if (request instanceof Probe probe) {
       return probe.holdMillis();
     }
-    return request instanceof CoordinatorRequest.FetchCatalog fetch ? fetch.waitMillis() : 0;
+    return switch (request) {
+      case CoordinatorRequest.FetchCatalog fetch -> fetch.waitMillis();
+      case CoordinatorRequest.Gathered _ -> CoordinatorRequest.Gathered.HOLD_MILLIS;
+      case DeputyRequest.FollowCatalog _ -> DeputyRequest.FollowCatalog.HOLD_MILLIS;
+      case DeputyRequest.Forward r when r.unhurried() -> DeputyRequest.Forward.HOLD_MILLIS;
+      default -> 0;
+    };
   }
 
   /** Whether a sound node answers it at once, whatever it is about. */

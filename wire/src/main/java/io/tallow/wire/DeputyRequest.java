@@ -1,0 +1,69 @@
+package io.tallow.wire;
+
+import io.tallow.model.version.Since;
+import io.tallow.wire.CoordinatorRequest.FetchCatalog;
+import java.util.List;
+
+/**
+ * Requests that a disk node carries out in the leader's place. Each is safe to repeat. Any disk
+ * node answers them, since two may be taken for the deputy while a change of deputy spreads.
+ */
+public sealed interface DeputyRequest<R> extends Request<R> {
+  /**
+   * Has a request put to the leader together with others.
+   *
+   * @param unhurried whether it may wait for company
+   */
+  @Since(6)
+  record Forward(CoordinatorRequest<?> request, boolean unhurried)
+      implements DeputyRequest<GatheredAnswers.Answer> {
+    /** For how long a sound deputy and leader may keep an unhurried one. */
+    public static final int HOLD_MILLIS = 400;
+  }
+
+  /**
+   * A gateway's poll. The deputy refuses it if it lacks the changes that come next, and answers
+   * with an empty delta if there have been none.
+   */
+  @Since(6)
+  record FollowCatalog(FetchCatalog fetch) implements DeputyRequest<CatalogDelta> {
+    /** Short, so that a gateway leaves a silent deputy before that host's failover is news. */
+    public static final int HOLD_MILLIS = 150;
+  }
+
+  /**
+   * Has tables' marks or versions taken to their owners, as {@link StorageRequest.ApplyTables}.
+   *
+   * @param index of the committed state that the orders come from
+   * @param deliveries those that the receiver makes itself
+   * @param branches those that it leaves to the deputies of other cells
+   */
+  @Since(6)
+  record Spread(long index, List<Notice> notices, List<Delivery> deliveries, List<Branch> branches)
+      implements DeputyRequest<Unconfirmed> {}
+
+  /**
+   * What is new about one table.
+   *
+   * @param orders names no regions
+   * @param orderedAt the lowest index that confirms them
+   */
+  @Since(6)
+  record Notice(TableOrders orders, long orderedAt) {}
+
+  /** One call to an owner. */
+  @Since(6)
+  record Delivery(Address owner, long lease, List<Share> shares) {}
+
+  /** An owner's regions of the table that has this place among the notices, and their epochs. */
+  @Since(6)
+  @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares them.
+  record Share(int notice, List<Long> regionIds, long[] epochs) {}
+
+  @Since(6)
+  record Branch(Address deputy, List<Delivery> deliveries) {}
+
+  /** The owners that did not confirm all their regions in time. The leader calls them itself. */
+  @Since(6)
+  record Unconfirmed(List<Long> leases) {}
+}

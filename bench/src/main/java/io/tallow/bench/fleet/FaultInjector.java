@@ -164,7 +164,7 @@ final class FaultInjector {
     AtomicInteger unanswered = startSchemaChanges(hit);
 
     // A gateway that is only slow or cut off still counts as a survivor.
-    boolean stops = action == Action.KILL || action == Action.STALL || action == Action.SERIES;
+    boolean stops = Set.of(Action.KILL, Action.CRASH, Action.STALL, Action.SERIES).contains(action);
     Closeable gatewaysStruck = markGateways(stops ? names : List.of());
 
     long start = Clock.now();
@@ -172,11 +172,11 @@ final class FaultInjector {
     int unfinishedChanges = unanswered.get();
     long plannedEnd = start + lengthOf(action);
     long end;
-    boolean clean = Set.of(Action.KILL, Action.STALL, Action.PAUSE, Action.SERIES).contains(action);
+    boolean clean = stops || action == Action.PAUSE;
     Future<?> probing = load.start(() -> probe(clean ? start : plannedEnd));
     try (gatewaysStruck;
         Closeable _ = struck.undo()) {
-      if (action == Action.KILL || action == Action.STALL) {
+      if (action == Action.KILL || action == Action.CRASH || action == Action.STALL) {
         Parallel.join(probing);
       }
       Clock.sleepUntil(plannedEnd);
@@ -215,6 +215,11 @@ final class FaultInjector {
         cluster.signal("KILL", targets);
         yield new Struck("", cluster::up);
       }
+      case CRASH -> {
+        cluster.signal("KILL", targets);
+        load.start(() -> Parallel.forEach(names, names.size(), cluster::restart));
+        yield new Struck("", () -> {});
+      }
       case STARVE -> new Struck("", Slowdowns.starve(pids));
       case SLOW_DISK ->
           new Struck(
@@ -250,7 +255,7 @@ final class FaultInjector {
   /** A kill, like a stall, also lasts until the cluster serves again. */
   private long lengthOf(Action action) {
     return switch (action) {
-      case KILL -> 0;
+      case KILL, CRASH -> 0;
       case PAUSE -> options.pauseMillis * 1000L;
       case STALL -> options.stallSeconds * Clock.SECOND;
       case SERIES -> SERIES_GAP - Clock.SECOND;

@@ -9,6 +9,8 @@ public record FaultKind(Action action, Target target) {
   public enum Action {
     /** SIGKILL, and a restart once the cluster serves again. */
     KILL,
+    /** SIGKILL, and a restart at once. */
+    CRASH,
     /** SIGSTOP, for longer than any time-out. */
     STALL,
     /** SIGSTOP for a moment, which must cause no failover. */
@@ -55,7 +57,7 @@ public record FaultKind(Action action, Target target) {
 
     boolean strikesAll() {
       return switch (this) {
-        case KILL, STALL, PAUSE, STARVE, SLOW_DISK, CUT, DELAY, LOSS -> false;
+        case KILL, CRASH, STALL, PAUSE, STARVE, SLOW_DISK, CUT, DELAY, LOSS -> false;
         default -> true;
       };
     }

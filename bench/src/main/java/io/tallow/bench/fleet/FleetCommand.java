@@ -9,9 +9,12 @@ import io.tallow.bench.load.Gateways;
 import io.tallow.check.cluster.ClusterControl;
 import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.cluster.LocalCluster;
+import io.tallow.check.cluster.SupervisedHosts;
+import io.tallow.check.cluster.SupervisedHosts.Site;
 import io.tallow.check.faults.PrivateNetwork;
 import io.tallow.check.faults.SeparateHosts;
 import io.tallow.client.GatewayOptions;
+import io.tallow.client.Ports;
 import io.tallow.client.ScratchFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -19,9 +22,11 @@ import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -86,6 +91,18 @@ public final class FleetCommand implements Callable<Integer> {
       description = "Keep the nodes on these cores, such as 0-7. Run the generator on others.")
   private @Nullable String pin;
 
+  @Option(
+      names = "--own-cores",
+      description = "Divide the cores of --pin among the hosts, and run `tallow host` on each.")
+  private boolean ownCores;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "GB",
+      description =
+          "What the nodes may use together, with --own-cores or faults of links. By default half of the machine's.")
+  private @Nullable Integer gigabytes;
+
   private Cores cores = Cores.all();
 
   @Spec private @Nullable CommandSpec spec;
@@ -108,7 +125,14 @@ public final class FleetCommand implements Callable<Integer> {
       cores = Cores.parse(pin);
       options.cores = cores.count();
     }
+    if (ownCores && (pin == null || running != null)) {
+      throw new IllegalArgumentException("--own-cores needs --pin, and a cluster of its own");
+    }
     boolean separate = options.faults.stream().anyMatch(fault -> fault.action().strikesLinks());
+    if (gigabytes != null && (gigabytes < 1 || !(ownCores || separate))) {
+      throw new IllegalArgumentException(
+          "--memory must be at least 1, and goes only with --own-cores or faults of links");
+    }
     if (separate && !PrivateNetwork.isEntered()) {
       if (running != null || !PrivateNetwork.isAvailable()) {
         throw new IllegalArgumentException(
@@ -120,7 +144,8 @@ public final class FleetCommand implements Callable<Integer> {
       System.setProperty("tallow.launcher", build.toAbsolutePath().toString());
     }
     try (var scratch = new ScratchFolder("tallow-hosts");
-        ClusterControl cluster = separate ? separateHosts(scratch.path()) : cluster()) {
+        ClusterControl cluster =
+            separate || ownCores ? hosts(Objects.requireNonNullElse(folder, scratch.path()), separate) : cluster()) {
       return run(cluster.file().http(), cluster);
     }
   }
@@ -157,15 +182,34 @@ public final class FleetCommand implements Callable<Integer> {
         : LocalCluster.start(shape(), folder, port, cores.prefix());
   }
 
-  private SeparateHosts separateHosts(Path scratch) throws IOException {
-    long megabytes =
+  private SupervisedHosts hosts(Path where, boolean separate) throws IOException {
+    ClusterShape shape = shape();
+    long machine =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    return new SeparateHosts(
-        shape(),
-        Objects.requireNonNullElse(folder, scratch),
-        megabytes / 2,
-        cores.prefix(),
-        cores.count());
+    long megabytes = gigabytes == null ? machine / 2 : gigabytes * 1024L;
+    List<List<String>> prefixes = prefixes(shape.hosts());
+    if (separate) {
+      return new SeparateHosts(shape, where, megabytes, prefixes);
+    }
+    // All of 127/8 leads to this machine, so every host can have the same ports.
+    List<Site> sites =
+        IntStream.range(0, shape.hosts())
+            .mapToObj(slot -> new Site("127.0.0." + (slot + 1), prefixes.get(slot)))
+            .toList();
+    int first = port != 0 ? port : Ports.freeRange(SupervisedHosts.PORTS);
+    return new SupervisedHosts(shape, where, first, megabytes, sites);
+  }
+
+  /** For each host, the words before its commands. */
+  private List<List<String>> prefixes(int hostCount) {
+    if (ownCores) {
+      return Cores.divide(Objects.requireNonNull(pin), hostCount).stream().map(Cores::prefix).toList();
+    }
+    // A supervisor sizes its nodes for the cores that it sees.
+    var shared = new ArrayList<>(cores.prefix());
+    shared.add("env");
+    shared.add("JDK_JAVA_OPTIONS=-XX:ActiveProcessorCount=" + Math.max(2, cores.count() / hostCount));
+    return Collections.nCopies(hostCount, shared);
   }
 
   private ClusterShape shape() {

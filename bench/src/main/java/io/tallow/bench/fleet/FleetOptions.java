@@ -46,7 +46,7 @@ public final class FleetOptions {
       converter = FaultConverter.class,
       description =
           "Faults to inject after the steady load: move, roll, cold-start, series, freeze, blackout,"
-              + " restarts, split, surge or hog; or kill, stall,"
+              + " restarts, split, surge or hog; or kill, crash, stall,"
               + " pause, starve, slow-disk, cut, delay or loss with :storage, :disk, :gateway, :coordinator, :host or :leader-host.")
   public List<FaultKind> faults = new ArrayList<>();
 

@@ -28,6 +28,7 @@ record PeakReport(
           "Calm since, %",
           "Longest wait, s",
           "Busy cores",
+          "Launchers, core-s",
           "Generator's, most",
           "False failovers",
           "Remark");
@@ -75,6 +76,7 @@ record PeakReport(
         100 * timeline.calmShare(calmFrom, end),
         timeline.percentileMillis(100, start, end) / 1e3,
         busy > 0 ? busy : Double.NaN,
+        busy > 0 ? timeline.sum(Count.LAUNCHER_MICROS, start, end) / 1e6 : Double.NaN,
         timeline.most(Count.GENERATOR_MICROS, start, end) / 1e6,
         needless.stream().filter(each -> start <= each.start() && each.start() < end).count(),
         episode.remark());

@@ -48,7 +48,9 @@ final class Sampler {
     long behind = writes.behindBy(2 * Clock.SECOND);
     long refused = load.gateways.refusals();
     long nodeMicros = 0;
+    long launcherMicros = 0;
     if (cluster != null) {
+      launcherMicros = growth(Count.LAUNCHER_MICROS, (long) (ProcessUsage.ofChildren() * 1e6));
       for (var node : cluster.file().nodes()) {
         nodeMicros += processorMicros(node.pid());
       }
@@ -57,7 +59,8 @@ final class Sampler {
         Count.BEHIND, behind,
         Count.REFUSED, growth(Count.REFUSED, refused),
         Count.NO_REPLY, growth(Count.NO_REPLY, load.gateways.retries() - refused),
-        Count.NODE_MICROS, nodeMicros,
+        Count.NODE_MICROS, nodeMicros + launcherMicros,
+        Count.LAUNCHER_MICROS, launcherMicros,
         Count.GENERATOR_MICROS, processorMicros(ProcessHandle.current().pid()));
   }
 

@@ -34,7 +34,10 @@ final class Timeline {
     WAITING,
     /** Collectors that were 2 s behind at its end. */
     BEHIND,
+    /** The processor time of the nodes, and of their launchers. */
     NODE_MICROS,
+    /** The share of the commands and supervisors that start nodes. */
+    LAUNCHER_MICROS,
     GENERATOR_MICROS
   }
 
@@ -83,6 +86,10 @@ final class Timeline {
   /** The mean for a second, between two times. */
   double rate(Count count, long from, long to) {
     return span(from, to).map(second -> count(second, count)).average().orElse(Double.NaN);
+  }
+
+  long sum(Count count, long from, long to) {
+    return span(from, to).map(second -> count(second, count)).sum();
   }
 
   long total(Count count) {

@@ -10,6 +10,11 @@ import java.util.stream.Stream;
 
 /** What the operating system says that a process uses. */
 public final class ProcessUsage {
+  /** Where {@code cutime} stands in {@code /proc/PID/stat}, counted from after the name. */
+  private static final int CHILDREN_USER_TIME = 13;
+
+  private static final double TICKS_A_SECOND = 100;
+
   private ProcessUsage() {}
 
   /** Zero once the process is gone. */
@@ -18,6 +23,31 @@ public final class ProcessUsage {
         .flatMap(process -> process.info().totalCpuDuration())
         .map(time -> time.toMillis() / 1e3)
         .orElse(0.0);
+  }
+
+  /**
+   * The processor seconds of the programs that this process has started, ended or not. Nodes are
+   * not among them, since their launchers detach them. Zero on systems other than Linux.
+   */
+  public static double ofChildren() {
+    ProcessHandle self = ProcessHandle.current();
+    // In this order, a child that ends meanwhile is missed for once, and never counted twice.
+    return ofEndedChildren(self.pid())
+        + self.children()
+            .mapToDouble(child -> cpuSeconds(child.pid()) + ofEndedChildren(child.pid()))
+            .sum();
+  }
+
+  private static double ofEndedChildren(long pid) {
+    try {
+      String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
+      String[] afterName = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+      return (Long.parseLong(afterName[CHILDREN_USER_TIME])
+              + Long.parseLong(afterName[CHILDREN_USER_TIME + 1]))
+          / TICKS_A_SECOND;
+    } catch (IOException gone) {
+      return 0;
+    }
   }
 
   /** Zero once the process is gone, and on systems other than Linux. */

@@ -145,7 +145,9 @@ public final class FleetCommand implements Callable<Integer> {
     }
     try (var scratch = new ScratchFolder("tallow-hosts");
         ClusterControl cluster =
-            separate || ownCores ? hosts(Objects.requireNonNullElse(folder, scratch.path()), separate) : cluster()) {
+            separate || ownCores
+                ? hosts(Objects.requireNonNullElse(folder, scratch.path()), separate)
+                : cluster()) {
       return run(cluster.file().http(), cluster);
     }
   }
@@ -203,12 +205,15 @@ public final class FleetCommand implements Callable<Integer> {
   /** For each host, the words before its commands. */
   private List<List<String>> prefixes(int hostCount) {
     if (ownCores) {
-      return Cores.divide(Objects.requireNonNull(pin), hostCount).stream().map(Cores::prefix).toList();
+      return Cores.divide(Objects.requireNonNull(pin), hostCount).stream()
+          .map(Cores::prefix)
+          .toList();
     }
     // A supervisor sizes its nodes for the cores that it sees.
     var shared = new ArrayList<>(cores.prefix());
     shared.add("env");
-    shared.add("JDK_JAVA_OPTIONS=-XX:ActiveProcessorCount=" + Math.max(2, cores.count() / hostCount));
+    shared.add(
+        "JDK_JAVA_OPTIONS=-XX:ActiveProcessorCount=" + Math.max(2, cores.count() / hostCount));
     return Collections.nCopies(hostCount, shared);
   }
 

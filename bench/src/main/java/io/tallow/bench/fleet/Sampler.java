@@ -56,12 +56,18 @@ final class Sampler {
       }
     }
     return Map.of(
-        Count.BEHIND, behind,
-        Count.REFUSED, growth(Count.REFUSED, refused),
-        Count.NO_REPLY, growth(Count.NO_REPLY, load.gateways.retries() - refused),
-        Count.NODE_MICROS, nodeMicros + launcherMicros,
-        Count.LAUNCHER_MICROS, launcherMicros,
-        Count.GENERATOR_MICROS, processorMicros(ProcessHandle.current().pid()));
+        Count.BEHIND,
+        behind,
+        Count.REFUSED,
+        growth(Count.REFUSED, refused),
+        Count.NO_REPLY,
+        growth(Count.NO_REPLY, load.gateways.retries() - refused),
+        Count.NODE_MICROS,
+        nodeMicros + launcherMicros,
+        Count.LAUNCHER_MICROS,
+        launcherMicros,
+        Count.GENERATOR_MICROS,
+        processorMicros(ProcessHandle.current().pid()));
   }
 
   private long processorMicros(long pid) {

@@ -34,7 +34,9 @@ public class SupervisedHosts implements ClusterControl {
   private final Map<Host, Process> supervisors = new ConcurrentHashMap<>();
   private final Thread cleanUp = new Thread(() -> supervisors.values().forEach(Process::destroy));
 
-  /** The hosts are named as those of {@code tallow cluster up}. It returns once every node is up. */
+  /**
+   * The hosts are named as those of {@code tallow cluster up}. It returns once every node is up.
+   */
   public SupervisedHosts(
       ClusterShape shape, Path folder, int port, long memoryMegabytes, List<Site> sites)
       throws IOException {
@@ -91,7 +93,8 @@ public class SupervisedHosts implements ClusterControl {
         hosts.stream().filter(host -> byHost.containsKey(host.name())).toList(),
         host ->
             LocalCluster.attach(host.folder())
-                .signal(signal, byHost.getOrDefault(host.name(), List.of()).toArray(String[]::new)));
+                .signal(
+                    signal, byHost.getOrDefault(host.name(), List.of()).toArray(String[]::new)));
   }
 
   /** The supervisors go first, or they would start their nodes again. */

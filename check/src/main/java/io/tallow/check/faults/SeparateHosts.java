@@ -55,7 +55,8 @@ public final class SeparateHosts extends SupervisedHosts {
 
   /** Cuts these hosts from all the others. */
   public Closeable split(List<String> side) throws IOException {
-    var parts = links.stream().collect(Collectors.partitioningBy(link -> side.contains(link.host())));
+    var parts =
+        links.stream().collect(Collectors.partitioningBy(link -> side.contains(link.host())));
     List<Node> inside = parts.getOrDefault(true, List.of());
     List<Node> outside = parts.getOrDefault(false, List.of());
     return network.drop(List.of(new Drop(inside, outside, 100), new Drop(outside, inside, 100)));

@@ -7,7 +7,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -22,22 +21,13 @@ import picocli.CommandLine.Parameters;
     subcommands = {UpCommand.class, StatusCommand.class, RollCommand.class, VersionCommand.class})
 public final class ClusterCommand {
   private static final String REPLACED = "replaced-";
-  private static final Duration START_LIMIT = Duration.ofMinutes(2);
-  private static final Duration READY_PATIENCE = Duration.ofSeconds(10);
 
   @Command(description = "Start a node again, whether dead or alive.")
   void restart(
       @Parameters(paramLabel = "NAME", description = "A node, such as storage-2.") String name,
       @Mixin ClusterFolder folder)
       throws IOException {
-    startAgain(
-        folder,
-        name,
-        node -> {
-          node.process().ifPresent(ProcessHandle::destroyForcibly);
-          ClusterFolder.stop(node);
-        },
-        _ -> {});
+    System.out.println(new Restarts(folder).restart(name, RestartQueue.take()));
   }
 
   @Command(
@@ -62,7 +52,8 @@ public final class ClusterCommand {
         health.requireCatalogBeside(node);
       }
     }
-    startAgain(folder, name, ClusterFolder::stop, old -> setAside(folder, old));
+    System.out.println(
+        new Restarts(folder).startAgain(name, ClusterFolder::stop, old -> setAside(folder, old)));
   }
 
   private static void setAside(ClusterFolder folder, Member node) throws IOException {
@@ -109,40 +100,5 @@ public final class ClusterCommand {
       folder.requireStopped(node);
     }
     System.out.println("Stopped. The data stays in " + folder.path());
-  }
-
-  /** Only `roll` goes back to an older release, for it checks the version of the cluster. */
-  private static void startAgain(
-      ClusterFolder folder, String name, Restart.Stop stop, Restart.Stop prepare)
-      throws IOException {
-    Member stale = folder.read().node(name);
-    Release release = stale.newerOrOwnRelease();
-    if (Release.of(stale.command()).filter(release::isNewerThan).isPresent()) {
-      try (var health = new Health(folder, folder.read())) {
-        health.checkUpgrade();
-      }
-    }
-    new Restart(folder, name)
-        .run(release, stop, prepare, (layout, node) -> awaitStart(folder, layout, node.name()));
-  }
-
-  /** A node cannot become ready while others are away, and that is no failure of its own start. */
-  private static void awaitStart(ClusterFolder folder, Layout layout, String name)
-      throws IOException {
-    List<Member> started = List.of(layout.node(name));
-    try (var health = new Health(folder, layout)) {
-      if (!health.await(started, node -> health.isReady(node).isPresent(), START_LIMIT).isEmpty()) {
-        throw new IOException(
-            name + " does not answer (see " + folder.log(layout.node(name)) + ")");
-      }
-      if (layout.node(name).kind().isVoter()) {
-        var _ = health.await(started, health::answersItsPeers, READY_PATIENCE);
-      }
-      Duration patience =
-          layout.nodes().stream().allMatch(Member::running) ? READY_PATIENCE : Duration.ZERO;
-      boolean ready =
-          health.await(started, node -> health.isReady(node).orElse(false), patience).isEmpty();
-      System.out.println(name + (ready ? " is serving" : " is running, and waits for other nodes"));
-    }
   }
 }

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -89,20 +90,44 @@ final class ClusterFolder {
       lock.lock();
       Layout layout = change.apply(find());
       List<Member> nodes = new ArrayList<>(layout.nodes());
-      var pace = new GradualStart(this, layout);
+      var pace = new GradualStart(layout);
+      IOException failure = null;
       try {
         for (Member node : layout.nodes().stream().sorted(Member.START_ORDER).toList()) {
           if (chosen.test(node) && !node.running()) {
-            pace.awaitTurn();
-            Member started = NodeLauncher.launch(layout, node, release.apply(node), this);
-            nodes.set(nodes.indexOf(node), started);
-            pace.started(started);
+            if (pace.mustWait(node.kind())) {
+              recordMeanwhile(layout.withNodes(nodes));
+            }
+            pace.awaitTurn(node.kind());
+            try {
+              Member started = NodeLauncher.launch(layout, node, release.apply(node), this);
+              nodes.set(nodes.indexOf(node), started);
+            } catch (IOException own) {
+              // A supervisor would otherwise never get past this node.
+              failure = Objects.requireNonNullElse(failure, own);
+            }
           }
         }
       } finally {
         record(layout.withNodes(nodes));
       }
+      if (failure != null) {
+        throw failure;
+      }
       return layout.withNodes(nodes);
+    }
+  }
+
+  /**
+   * Other programs read the processes' ids from the file, and expect each node there to have one.
+   */
+  private void recordMeanwhile(Layout layout) {
+    try {
+      if (layout.nodes().stream().allMatch(node -> node.pid() != 0)) {
+        record(layout);
+      }
+    } catch (Unrecorded _) {
+      // The last try reports it.
     }
   }
 

@@ -1,47 +1,90 @@
 package io.tallow.cli.cluster;
 
+import io.tallow.cli.server.NodeKind;
+import io.tallow.client.Pause;
+import io.tallow.wire.netty.AllowedCores;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
 
 /**
- * Paces the start of nodes beside others that serve. A starting JVM takes nearly two cores, so a
- * dozen at once would make the running nodes' requests wait.
+ * Lets nodes that start beside a serving cluster take only spare cores.
+ *
+ * <p>A starting JVM keeps nearly two cores busy for about a second. Voters and disk nodes start at
+ * once, since the cluster survives no second failure without them. The work of storage nodes and
+ * gateways has already gone to others, so these start as cores fall idle. If none does, a few start
+ * in every {@link #PATIENCE} anyway. After a blackout nobody can be disturbed, and all start at
+ * once.
  */
 final class GradualStart {
-  private static final int CORES_FOR_EACH_START = 8;
+  private static final double CORES_OF_A_START = 1.5;
+  private static final int CORES_FOR_EACH_FORCED_START = 8;
+  private static final Duration PATIENCE = Duration.ofMillis(750);
 
-  /** A node may be unable to get ready before the later ones run. */
-  private static final Duration PATIENCE = Duration.ofMillis(1500);
+  /** The kernel counts in hundredths of a second, and a new JVM takes a moment to show. */
+  private static final Duration LOOK = PATIENCE.dividedBy(3);
 
-  private final ClusterFolder folder;
-  private final Layout layout;
-  private final int atOnce;
-  private final List<Member> starting = new ArrayList<>();
-
-  GradualStart(ClusterFolder folder, Layout layout) {
-    this.folder = folder;
-    this.layout = layout;
-    long running = layout.nodes().stream().filter(Member::running).count();
-    int cores = Runtime.getRuntime().availableProcessors();
-    int nodes = layout.nodes().size();
-    atOnce = 2 * running > nodes ? Math.ceilDiv(cores, CORES_FOR_EACH_START) : nodes;
+  /** Watches this process's cores for a while, and gives how many were idle. */
+  interface Cores {
+    double idleDuring(Duration time) throws IOException;
   }
 
-  /** Blocks until another node may be started. */
-  void awaitTurn() {
-    if (starting.size() >= atOnce) {
-      try (var health = new Health(folder, layout)) {
-        var _ = health.await(starting, node -> health.isReady(node).orElse(false), PATIENCE);
-      } catch (IOException _) {
-        // The command reports a node that has stopped once it has started all the others.
-      }
-      starting.clear();
+  private final Cores cores;
+  private final int forcedAtOnce;
+
+  /** How many more may start without another look. Each start that is due anyway takes one too. */
+  private int turns;
+
+  GradualStart(Layout layout) {
+    this(isBlackout(layout), Runtime.getRuntime().availableProcessors(), GradualStart::idleDuring);
+  }
+
+  GradualStart(boolean isBlackout, int coreCount, Cores cores) {
+    this.cores = cores;
+    forcedAtOnce = Math.ceilDiv(coreCount, CORES_FOR_EACH_FORCED_START);
+    turns = isBlackout ? Integer.MAX_VALUE : forcedAtOnce;
+  }
+
+  /** One host of several cannot tell. Its cores are then idle, so pacing delays it little. */
+  private static boolean isBlackout(Layout layout) {
+    return layout.withRole(NodeKind.COORDINATOR).size() == layout.coordinators().size()
+        && 2 * layout.nodes().stream().filter(Member::running).count() <= layout.nodes().size();
+  }
+
+  boolean mustWait(NodeKind kind) {
+    return turns <= 0 && (kind == NodeKind.STORAGE || kind == NodeKind.GATEWAY);
+  }
+
+  /** Blocks until a node of this kind may be started. */
+  void awaitTurn(NodeKind kind) throws IOException {
+    for (long looks = PATIENCE.dividedBy(LOOK); mustWait(kind); looks--) {
+      double idle = cores.idleDuring(LOOK);
+      turns = Math.max((int) Math.round(idle / CORES_OF_A_START), looks == 1 ? forcedAtOnce : 0);
     }
+    turns--;
   }
 
-  void started(Member node) {
-    starting.add(node);
+  private static double idleDuring(Duration time) throws InterruptedIOException {
+    long start = System.nanoTime();
+    Optional<AllowedCores> before = reading();
+    Pause.sleep(time);
+    Optional<AllowedCores> after = reading();
+    if (before.isEmpty() || after.isEmpty()) {
+      return 0;
+    }
+    double busy = after.get().busyNanos() - before.get().busyNanos();
+    // A container's quota may be less than the cores on which it can run.
+    return Math.min(
+        after.get().count() - busy / (System.nanoTime() - start),
+        Runtime.getRuntime().availableProcessors());
+  }
+
+  private static Optional<AllowedCores> reading() {
+    try {
+      return Optional.of(AllowedCores.read());
+    } catch (IOException notLinux) {
+      return Optional.empty();
+    }
   }
 }

@@ -34,6 +34,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
 
 /** Asks a folder's nodes, and their coordinators, whether they serve. */
 final class Health implements AutoCloseable {
@@ -43,17 +44,13 @@ final class Health implements AutoCloseable {
   private final ClusterFolder folder;
   private final Layout layout;
   private final Optional<Credentials> credentials;
-  private final NodeClient client;
+  private @Nullable NodeClient client;
   private boolean hasRefusedRegions;
 
   Health(ClusterFolder folder, Layout layout) throws IOException {
     this.folder = folder;
     this.layout = layout;
     this.credentials = layout.shared().nodeCredentials();
-    Stream<Address> moved =
-        MovedLeader.notedOn(folder.path(), layout.coordinators()).stream().map(MovedLeader::leader);
-    List<Address> known = Stream.concat(moved, layout.coordinators().stream()).distinct().toList();
-    this.client = new NodeClient(known, credentials, this::requireOwn);
   }
 
   /** Another cluster may have this one's ports. A copy of this folder even has its id. */
@@ -153,7 +150,7 @@ final class Health implements AutoCloseable {
   }
 
   Reports.Nodes report() throws IOException {
-    return client.askLeader(new AdminRequest.ListNodes(), PATIENCE);
+    return client().askLeader(new AdminRequest.ListNodes(), PATIENCE);
   }
 
   /** Says why no further node should be stopped now, if there is a reason. */
@@ -171,21 +168,30 @@ final class Health implements AutoCloseable {
   }
 
   List<Reports.Region> regions() throws IOException {
-    return client.askLeader(new AdminRequest.ListRegions(null), PATIENCE).regions();
+    return client().askLeader(new AdminRequest.ListRegions(null), PATIENCE).regions();
   }
 
   /** Fails with the reason if this release cannot run beside the nodes that are up. */
   void checkUpgrade() throws IOException {
-    UpgradeCheck.run(client, layout.coordinators());
+    UpgradeCheck.run(client(), layout.coordinators());
   }
 
   /** Turns on a version, or with 0 only asks. */
   VersionReport raiseVersion(int to) throws IOException {
     checkUpgrade();
-    return client.askLeader(new AdminRequest.RaiseVersion(to), PATIENCE);
+    return client().askLeader(new AdminRequest.RaiseVersion(to), PATIENCE);
   }
 
-  NodeClient client() {
+  /** A command that only reads status pages is spared the loading of the network library. */
+  synchronized NodeClient client() {
+    if (client == null) {
+      Stream<Address> moved =
+          MovedLeader.notedOn(folder.path(), layout.coordinators()).stream()
+              .map(MovedLeader::leader);
+      List<Address> known =
+          Stream.concat(moved, layout.coordinators().stream()).distinct().toList();
+      client = new NodeClient(known, credentials, this::requireOwn);
+    }
     return client;
   }
 
@@ -222,7 +228,7 @@ final class Health implements AutoCloseable {
 
   private Optional<Standing> standingAt(Address raft) {
     try {
-      return Optional.of(client.ask(raft, new RaftRequest.AskStanding(null), PATIENCE));
+      return Optional.of(client().ask(raft, new RaftRequest.AskStanding(null), PATIENCE));
     } catch (IOException silent) {
       return Optional.empty();
     }
@@ -298,7 +304,9 @@ final class Health implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    client.close();
+  public synchronized void close() {
+    if (client != null) {
+      client.close();
+    }
   }
 }

@@ -203,21 +203,25 @@ public final class HostCommand implements Callable<Integer> {
     }
     // A command of an earlier release may have started it already, so the file has the last word.
     Layout layout = current();
+    long now = System.nanoTime();
+    // Of the nodes that are due. They start in one go, so that the order of need holds.
+    Map<String, Boolean> failedToStart = new HashMap<>();
     for (Member node : layout.nodes()) {
-      long now = System.nanoTime();
       Long last = restartedAt.get(node.name());
       if (!node.running() && (last == null || now - last > RESTART_GAP.toNanos())) {
         restartedAt.put(node.name(), now);
-        try {
-          LOG.warn("{}; starting it again", folder.stopped(node).getMessage());
-          boolean again = last != null && now - last < SHORT_LIFE.toNanos();
-          start(
-              _ -> current(),
-              other -> other.name().equals(node.name()),
-              other -> afterStop(other, again));
-        } catch (IOException failure) {
-          LOG.error("cannot start {}: {}", node.name(), failure.toString());
-        }
+        LOG.warn("{}; starting it again", folder.stopped(node).getMessage());
+        failedToStart.put(node.name(), last != null && now - last < SHORT_LIFE.toNanos());
+      }
+    }
+    if (!failedToStart.isEmpty()) {
+      try {
+        return start(
+            _ -> current(),
+            node -> failedToStart.containsKey(node.name()),
+            node -> afterStop(node, failedToStart.getOrDefault(node.name(), false)));
+      } catch (IOException failure) {
+        LOG.error("cannot start all of {}: {}", failedToStart.keySet(), failure.toString());
       }
     }
     return layout;

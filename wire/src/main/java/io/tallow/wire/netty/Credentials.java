@@ -27,6 +27,9 @@ public final class Credentials {
   /** A certificate that signs itself, and may only read status pages. A folder need not have it. */
   public static final String MONITOR = "monitor.crt";
 
+  /** Netty passes a key through a store in memory, and PKCS12 would derive a key each way. */
+  public static final String KEY_STORE = "JKS";
+
   private static final String PROTOCOL = "TLSv1.3";
 
   private static final AttributeKey<NodeCertificates> NODES = AttributeKey.valueOf("nodes");
@@ -54,6 +57,7 @@ public final class Credentials {
     try {
       inbound =
           SslContextBuilder.forServer(certificate, key)
+              .keyStoreType(KEY_STORE)
               .trustManager(trusted)
               .clientAuth(ClientAuth.REQUIRE)
               .protocols(PROTOCOL)
@@ -63,6 +67,7 @@ public final class Credentials {
       clientSide =
           SslContextBuilder.forClient()
               .keyManager(certificate, key)
+              .keyStoreType(KEY_STORE)
               .trustManager(authority)
               .endpointIdentificationAlgorithm(null)
               .protocols(PROTOCOL);

@@ -1,22 +1,9 @@
 package io.tallow.wire.netty;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
-import java.math.BigInteger;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.IntStream;
 
 /** Measures the share of the cores that is used by anything but one pool's threads, on Linux. */
 final class OtherLoad {
-  private static final String ALLOWED = "Cpus_allowed:";
-
-  /**
-   * In a core's line: user, nice, system, interrupts of both kinds, and time stolen by the host.
-   */
-  private static final int[] BUSY_FIELDS = {1, 2, 3, 6, 7, 8};
-
   /** Running totals without the pool's time, each divided by its number of cores. */
   private record Reading(long at, long ofHost, long ofProcess) {}
 
@@ -40,29 +27,11 @@ final class OtherLoad {
   }
 
   private Reading read() throws IOException {
-    BigInteger allowed = allowedCores();
-    long ticks = 0;
-    for (String line : Files.readAllLines(Path.of("/proc/stat"), ISO_8859_1)) {
-      if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
-        String[] fields = line.substring("cpu".length()).split(" ", -1);
-        if (allowed.testBit(Integer.parseInt(fields[0]))) {
-          ticks += IntStream.of(BUSY_FIELDS).mapToLong(i -> Long.parseLong(fields[i])).sum();
-        }
-      }
-    }
+    AllowedCores cores = AllowedCores.read();
     long own = pool.nanos();
     return new Reading(
         System.nanoTime(),
-        (ticks * LinuxCoreTimes.NANOS_A_TICK - own) / allowed.bitCount(),
+        (cores.busyNanos() - own) / cores.count(),
         LinuxCoreTimes.read().usedNanos() - own / LinuxCoreTimes.CORES);
-  }
-
-  private static BigInteger allowedCores() throws IOException {
-    for (String line : Files.readAllLines(Path.of("/proc/self/status"), ISO_8859_1)) {
-      if (line.startsWith(ALLOWED)) {
-        return new BigInteger(line.substring(ALLOWED.length()).strip().replace(",", ""), 16);
-      }
-    }
-    throw new IOException("the process's cores are not listed");
   }
 }

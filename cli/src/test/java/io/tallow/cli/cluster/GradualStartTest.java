@@ -1,0 +1,56 @@
+package io.tallow.cli.cluster;
+
+import static io.tallow.cli.server.NodeKind.COORDINATOR;
+import static io.tallow.cli.server.NodeKind.DISK;
+import static io.tallow.cli.server.NodeKind.GATEWAY;
+import static io.tallow.cli.server.NodeKind.STORAGE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.cli.server.NodeKind;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongToDoubleFunction;
+import org.junit.jupiter.api.Test;
+
+class GradualStartTest {
+  private static final List<NodeKind> HOST =
+      List.of(COORDINATOR, DISK, DISK, STORAGE, STORAGE, STORAGE, STORAGE, GATEWAY);
+
+  private long millis;
+
+  @Test
+  void onFullCoresOnlyVotersAndDisksStartAtOnceButEveryNodeStarts() throws IOException {
+    assertThat(startTimes(false, _ -> 0))
+        .containsExactly(0L, 0L, 0L, 750L, 750L, 1500L, 1500L, 2250L);
+  }
+
+  @Test
+  void theOthersStartAsCoresFallIdle() throws IOException {
+    assertThat(startTimes(false, time -> time <= 250 ? 0.5 : 6))
+        .containsExactly(0L, 0L, 0L, 500L, 500L, 500L, 500L, 750L);
+  }
+
+  @Test
+  void afterABlackoutAllStartAtOnce() throws IOException {
+    assertThat(startTimes(true, _ -> 0)).containsOnly(0L);
+  }
+
+  private List<Long> startTimes(boolean isBlackout, LongToDoubleFunction idleAt)
+      throws IOException {
+    var pace =
+        new GradualStart(
+            isBlackout,
+            16,
+            time -> {
+              millis += time.toMillis();
+              return idleAt.applyAsDouble(millis);
+            });
+    List<Long> times = new ArrayList<>();
+    for (NodeKind kind : HOST) {
+      pace.awaitTurn(kind);
+      times.add(millis);
+    }
+    return times;
+  }
+}

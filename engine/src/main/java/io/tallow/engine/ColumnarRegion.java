@@ -10,6 +10,7 @@ import io.tallow.engine.minutes.OpenSnapshots;
 import io.tallow.engine.minutes.RecentMinutes;
 import io.tallow.engine.object.Corrections;
 import io.tallow.engine.object.Manifest;
+import io.tallow.engine.object.Primer;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.Section;
 import io.tallow.engine.object.StoredObject;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -63,6 +65,7 @@ final class ColumnarRegion implements RegionStore {
   private final MemtableReaders readers;
   private final RollupKeeper rollups;
   private final DigestCheck digestCheck;
+  private final Primers primers;
   private Memtable active;
   private RecentMinutes minutes;
   private OpenSnapshots.@Nullable Position flushOfMinutes;
@@ -70,6 +73,9 @@ final class ColumnarRegion implements RegionStore {
   private boolean listsObjectsGivenUp;
   private @Nullable RunRewriter rewriter;
   private volatile boolean closed;
+
+  /** The primer that it opened with, if that is gone, as from a restored backup. */
+  private volatile @Nullable ObjectName lostPrimer;
 
   /** The objects that a correction is being prepared on. */
   private Set<ObjectName> inPreparation = Set.of();
@@ -105,11 +111,16 @@ final class ColumnarRegion implements RegionStore {
         contents
             .keeping(isOwn)
             .withEachRollup(each -> each.withBuckets(each.buckets().keeping(isOwn)));
+    Primer primer = own.primer();
+    if (primer != null && !primer.range().equals(range)) {
+      own = own.withPrimer(null);
+    }
     listsObjectsGivenUp =
         contents.allObjects().stream().map(StoredObject::extent).filter(isOwn).count()
             > own.allObjects().size();
     versions = new Versions(resources.caches(), resources.masks(), own);
     digestCheck = new DigestCheck(folder);
+    primers = new Primers(resources, range, folder);
     active = newMemtable();
     minutes = new RecentMinutes(resources.minutes(), range, 0, own.maxTime());
   }
@@ -125,6 +136,16 @@ final class ColumnarRegion implements RegionStore {
         .filter(each -> (double) newest - each.extent().maxTime() <= CompactionPolicy.HOT_NANOS)
         .limit(MOST_EARLY_INDEXES)
         .forEach(StoredObject::index);
+  }
+
+  @Override
+  public CompletableFuture<?> prime(Executor large) {
+    Primer primer = versions.current().manifest.primer();
+    return primer == null
+        ? completedFuture(true)
+        : primers
+            .load(primer, minutes, large)
+            .thenAccept(ok -> lostPrimer = ok ? null : primer.name());
   }
 
   /** Returns what scans and rewrites start from. They do not wait for the check. */
@@ -288,7 +309,7 @@ final class ColumnarRegion implements RegionStore {
   }
 
   @Override
-  public Rewrite flush(TableSchema schema, long nowNanos, boolean withMinutes) {
+  public Rewrite flush(TableSchema schema, long nowNanos, StoredTotals totals) {
     if (!active.isEmpty()) {
       frozen.add(active);
       replaceActive();
@@ -306,17 +327,26 @@ final class ColumnarRegion implements RegionStore {
             RollupKeeper.sparingUnsealed(schema, contents, nowNanos),
             nowNanos);
     boolean isAwaited = RollupKeeper.waitsForFlushOf(plan.memtables(), schema, contents, nowNanos);
-    if (!withMinutes) {
+    if (totals == StoredTotals.NONE) {
       return new Replacement(plan, Effort.QUICK, isAwaited);
     }
     RegionView flushed = viewWith(frozen, false);
     endFlushOfMinutes();
     flushOfMinutes = minutes.snapshots().open(active.position());
+    // Full disks take an awaited flush from a small reserve.
+    Primers.Draft draft =
+        totals == StoredTotals.ROLLUP || isAwaited
+            ? null
+            : primers.draft(minutes, plan.schema(), nowNanos);
     return new Replacement(plan, Effort.QUICK, isAwaited) {
       @Override
       CompletableFuture<Manifest> contents() {
         return super.contents()
-            .thenCompose(next -> rollups.withMinutes(next, flushed, plan.schema(), nowNanos));
+            .thenCompose(next ->
+                rollups.withMinutes(
+                    next, flushed, plan.schema(), nowNanos, draft != null && draft.isWhole()))
+            .thenCompose(next ->
+                draft == null ? completedFuture(next) : draft.store().thenApply(next::withPrimer));
       }
     };
   }
@@ -569,6 +599,18 @@ final class ColumnarRegion implements RegionStore {
   }
 
   @Override
+  public List<ObjectName> retainedObjects() {
+    return Stream.concat(liveObjects().stream(), primerName()).toList();
+  }
+
+  private Stream<ObjectName> primerName() {
+    Primer primer = versions.current().manifest.primer();
+    return primer == null || primer.name().equals(lostPrimer)
+        ? Stream.of()
+        : Stream.of(primer.name());
+  }
+
+  @Override
   public CompletableFuture<Boolean> listsLostObjects() {
     Manifest contents = versions.current().manifest;
     return listsObjectsGivenUp
@@ -595,7 +637,8 @@ final class ColumnarRegion implements RegionStore {
   public CompletableFuture<List<ObjectPart>> hotParts(long nowNanos, BitSet fields) {
     long minTime = nowNanos - CompactionPolicy.HOT_NANOS;
     CompletableFuture<Stream<ObjectPart>> all =
-        completedFuture(Stream.ofNullable(manifest).map(ObjectPart::whole));
+        completedFuture(
+            Stream.concat(Stream.ofNullable(manifest), primerName()).map(ObjectPart::whole));
     for (Hot hot : hotObjects(minTime, fields)) {
       all =
           all.thenCombine(
@@ -791,7 +834,7 @@ final class ColumnarRegion implements RegionStore {
     @Override
     public void install() {
       super.install();
-
+      minutes.rowsMayBeGoneBefore(plan.schema().oldestLiveTime(plan.nowNanos()));
       letGo(frozen.subList(0, plan.memtables().size()), true);
     }
   }

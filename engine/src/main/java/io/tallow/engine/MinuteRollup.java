@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Defines the rollup by minute that a region stores for itself. It has the aggregates that queries
- * of the whole region use, and flushes fill it from the {@link RecentMinutes}. The next owner reads
- * it in place of most of an hour's rows, and so do queries that reach back further than the totals
- * in memory.
+ * of the whole region use, and flushes fill it from the {@link RecentMinutes}. Queries that reach
+ * back further than the totals in memory read it in place of rows, and so does a next owner that
+ * has no primer.
  *
  * <p>Unlike a view's rollup, it is never sealed: its buckets go when their rows do.
  */
@@ -38,6 +38,9 @@ final class MinuteRollup {
    * Longer blocks cost each flush more, and shorter ones give a new owner more objects to fetch.
    */
   private static final long BLOCK_NANOS = 32 * MINUTE;
+
+  /** With a primer, a block waits so long after its end, so that late rows seldom change it. */
+  private static final long SETTLING_NANOS = 10 * MINUTE;
 
   /** A new owner gives queries so long to ask for all the stored aggregates again. */
   private static final long PATIENCE_NANOS = 25 * MINUTE;
@@ -98,19 +101,23 @@ final class MinuteRollup {
     return StoredRollup.in(manifest, contents).expiredBefore(keptFrom(from, nowNanos));
   }
 
-  /** Returns the stale minutes that have ended. */
-  static TimeSet staleTimes(StoredRollup rollup, long nowNanos) {
-    return rollup.stale().within(Long.MIN_VALUE, Minutes.of(nowNanos) * MINUTE - 1);
+  /** Returns the last time that a flush stores. It leaves the newest blocks to a primer. */
+  static long lastTimeToStore(long nowNanos, boolean hasPrimer) {
+    return hasPrimer
+        ? Math.floorDiv(nowNanos - SETTLING_NANOS, BLOCK_NANOS) * BLOCK_NANOS - 1
+        : Minutes.of(nowNanos) * MINUTE - 1;
+  }
+
+  static TimeSet staleTimes(StoredRollup rollup, long end) {
+    return rollup.stale().within(Long.MIN_VALUE, end);
   }
 
   /**
    * Returns the block that has the newest of the {@link #staleTimes}. Its other minutes are stored
    * again too, so that the new object replaces the old one whole.
    */
-  static StaleBuckets nextBlock(
-      RegionView rows, StoredRollup rollup, long nowNanos, long mostRows) {
-    long end = Minutes.of(nowNanos) * MINUTE - 1;
-    long newest = staleTimes(rollup, nowNanos).last();
+  static StaleBuckets nextBlock(RegionView rows, StoredRollup rollup, long end, long mostRows) {
+    long newest = staleTimes(rollup, end).last();
     for (long width = BLOCK_NANOS; ; width /= 2) {
       long start = Math.floorDiv(newest, width) * width;
       TimeSet times = TimeSet.of(start, start + width - 1).within(rollup.keptFrom(), end);

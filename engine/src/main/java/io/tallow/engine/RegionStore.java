@@ -186,13 +186,24 @@ public interface RegionStore {
   /** Returns about how many series have been written lately. A flush has a cost for each. */
   int activeSeries();
 
+  /** What a flush stores of the totals by minute, so that the next owner need not compute them. */
+  enum StoredTotals {
+    NONE,
+    ROLLUP,
+    /** Only builds of cluster version 6 can open a region that has a primer. */
+    ROLLUP_AND_PRIMER
+  }
+
+  /** Starts to flush exactly the batches applied so far. */
+  Rewrite flush(TableSchema schema, long nowNanos, StoredTotals totals);
+
   /**
-   * Starts to flush exactly the batches applied so far.
+   * Loads the totals that the last flush left in its primer, if it can. Nothing may be applied or
+   * scanned before that has completed.
    *
-   * @param withMinutes also stores the per-minute aggregates that scans have made, so that the next
-   *     owner need not make them again. Only builds of cluster version 5 can open such a region.
+   * @param large does the work if that would hold up the thread on which the read completes
    */
-  Rewrite flush(TableSchema schema, long nowNanos, boolean withMinutes);
+  CompletableFuture<?> prime(Executor large);
 
   /** Starts a compaction or an expiry, if one is worth it or {@code full} asks for one. */
   @Nullable Rewrite compact(TableSchema schema, long nowNanos, boolean full);
@@ -236,6 +247,9 @@ public interface RegionStore {
 
   /** Returns the installed manifest, the objects that it lists and those that snapshots hold. */
   List<ObjectName> liveObjects();
+
+  /** Returns those and the primer, which splits and backups do without. The rest is garbage. */
+  List<ObjectName> retainedObjects();
 
   /**
    * Gives whether the installed manifest lists objects of this region's keys that it does without:

@@ -1,6 +1,7 @@
 package io.tallow.engine;
 
 import io.tallow.engine.object.Manifest;
+import io.tallow.engine.object.Primer;
 import io.tallow.engine.object.Run;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.RegionView;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A flush, a compaction, a new digest, or the new rows of a correction or a rollup.
@@ -119,7 +121,24 @@ record RewritePlan(
                     lastFlush()));
     long oldestLive = schema.oldestLiveTime(nowNanos);
     return MinuteRollup.expire(next, oldestLive, nowNanos)
-        .keeping(extent -> extent.maxTime() >= oldestLive);
+        .keeping(extent -> extent.maxTime() >= oldestLive)
+        .withPrimer(primerAfterwards());
+  }
+
+  /** The last flush's primer lacks the rows of this one, and may count what a compaction drops. */
+  private @Nullable Primer primerAfterwards() {
+    Primer primer = manifest.primer();
+    return primer == null
+            || kind == Kind.FLUSH
+            || !primer.columnIds().stream().allMatch(id -> keepsColumn(schema, id))
+        ? null
+        : primer.rightOnlyFrom(schema.oldestLiveTime(nowNanos));
+  }
+
+  /** Whether a column has not been dropped. One that is newer than this schema has not. */
+  static boolean keepsColumn(TableSchema schema, int id) {
+    return id >= schema.nextColumnId()
+        || schema.columns().stream().anyMatch(column -> column.id() == id);
   }
 
   /**

@@ -304,7 +304,7 @@ final class RollupKeeper {
    * @param flushed has the same rows as the manifest, and the totals in memory
    */
   CompletableFuture<Manifest> withMinutes(
-      Manifest manifest, RegionView flushed, TableSchema schema, long nowNanos) {
+      Manifest manifest, RegionView flushed, TableSchema schema, long nowNanos, boolean hasPrimer) {
     StoredRollup due =
         MinuteRollup.due(manifest, requireNonNull(flushed.stamp().minutes()), schema, nowNanos);
     if (due == null) {
@@ -316,7 +316,7 @@ final class RollupKeeper {
       stored =
           stored.thenCompose(rollup ->
               new Work(manifest, schema, rollup, schema, nowNanos, resources.workers())
-                  .refreshBlock(flushed));
+                  .refreshBlock(flushed, MinuteRollup.lastTimeToStore(nowNanos, hasPrimer)));
     }
     return stored.handle(
         (rollup, failure) -> failure == null ? manifest.withRollupOfMinutes(rollup) : manifest);
@@ -410,12 +410,12 @@ final class RollupKeeper {
           .thenApply(objects -> stored.withBuckets(plan.manifestWith(objects)));
     }
 
-    CompletableFuture<StoredRollup> refreshBlock(RegionView rows) {
-      if (MinuteRollup.staleTimes(stored, nowNanos).isEmpty()) {
+    CompletableFuture<StoredRollup> refreshBlock(RegionView rows, long end) {
+      if (MinuteRollup.staleTimes(stored, end).isEmpty()) {
         return completedFuture(stored);
       }
       return onWorker(work -> {
-        StaleBuckets block = MinuteRollup.nextBlock(rows, stored, nowNanos, mostRows(work));
+        StaleBuckets block = MinuteRollup.nextBlock(rows, stored, end, mostRows(work));
         return store(block, work)
             .thenApply(objects -> stored.refreshed(block.times(), objects, nowNanos));
       });

@@ -65,7 +65,8 @@ final class EngineBenchmark {
   private long samples;
 
   private EngineBenchmark(int[] arguments) {
-    region.storesMinutes = !Boolean.getBoolean("tallow.withoutMinutes");
+    region.storedTotals =
+        RegionStore.StoredTotals.valueOf(System.getProperty("tallow.totals", "ROLLUP_AND_PRIMER"));
     series = arguments[0];
     fastFields = arguments[1];
     fields = fastFields + arguments[2];

@@ -4,6 +4,7 @@ import static io.tallow.engine.minutes.Minutes.MINUTE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.engine.RegionStore.StoredTotals;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
@@ -62,6 +63,7 @@ class MinuteTotalsTest {
     // Tiny objects cut a series' minutes apart, and without a cache only the stored ones last.
     region =
         new TestRegion(Runnable::run, seed % 5 == 0 ? 0 : 256 << 20, seed % 3 == 0 ? 300 : 8 << 20);
+    region.storedTotals = seed % 7 == 0 ? StoredTotals.ROLLUP : StoredTotals.ROLLUP_AND_PRIMER;
     for (int step = 0; step < 300; step++) {
       // Every other seed keeps its totals for long, so that its window goes round.
       int action = random.nextInt(27);
@@ -210,6 +212,7 @@ class MinuteTotalsTest {
 
   @Test
   void theFirstQueryAfterAReopeningReadsOnlyTheLastMinutes() {
+    region.storedTotals = StoredTotals.ROLLUP;
     ScanPlan plan = askForAnHour();
     region.flush(schema, now);
     region.compact(schema, now, true);
@@ -227,6 +230,7 @@ class MinuteTotalsTest {
 
   @Test
   void manyFlushesWithLateRowsLeaveAnHourOfMinutesInTwoObjects() {
+    region.storedTotals = StoredTotals.ROLLUP;
     ScanPlan plan = withoutFirstValues(new RandomPlans(random).dashboard(0, Long.MAX_VALUE));
     while (now < 60 * MINUTE) {
       apply(List.<Object[]>of(row(now, 0)));
@@ -249,6 +253,7 @@ class MinuteTotalsTest {
   @Test
   void aNewOwnerStopsStoringMinutesThatNobodyAsksFor() {
     region = new TestRegion(Runnable::run, 256 << 20, 8 << 20, () -> now);
+    region.storedTotals = StoredTotals.ROLLUP;
     ScanPlan plan = askForAnHour();
     region.flush(schema, now);
     region.reopen(range);
@@ -264,11 +269,11 @@ class MinuteTotalsTest {
   void aFlushWhoseClockIsBehindStoresNoMinutesOfDeletedRows() {
     ScanPlan plan = askForAnHour();
     TableSchema brief = Turbines.schema(Turbines.ALL, 10 * MINUTE);
-    region.storesMinutes = false;
+    region.storedTotals = StoredTotals.NONE;
     region.flush(brief, now);
     reference.deleteBefore(brief.oldestLiveTime(now));
     apply(List.<Object[]>of(row(now, 0)));
-    region.storesMinutes = true;
+    region.storedTotals = StoredTotals.ROLLUP_AND_PRIMER;
     region.flush(brief, now - 40 * MINUTE);
 
     // The TTL is raised, and another series uses the old times again.
@@ -280,7 +285,7 @@ class MinuteTotalsTest {
   @Test
   void noMinutesAreStoredUntilTheyMayBe() {
     ScanPlan plan = askForAnHour();
-    region.storesMinutes = false;
+    region.storedTotals = StoredTotals.NONE;
     region.flush(schema, now);
     region.reopen(range);
 
@@ -290,6 +295,7 @@ class MinuteTotalsTest {
 
   @Test
   void minutesThatCannotBeReadCostOnlyTime() {
+    region.storedTotals = StoredTotals.ROLLUP;
     ScanPlan plan = askForAnHour();
     region.flush(schema, now);
     region.folder.objects.get(region.store.liveObjects().stream().sorted().toList().get(1))[5] ^= 1;
@@ -307,7 +313,7 @@ class MinuteTotalsTest {
   @Test
   void queriesThatWaitedTogetherMakeASummaryOnceInAnyOrder() {
     ScanPlan plan = askForAnHour();
-    region.storesMinutes = false;
+    region.storedTotals = StoredTotals.NONE;
     region.flush(schema, now);
     region.reopen(range);
     List<RegionStore.Snapshot> waiting = new ArrayList<>();
@@ -374,6 +380,7 @@ class MinuteTotalsTest {
 
   @Test
   void aggregatesThatShareTheirTotalsAreRightWhicheverReadTheStoredOnes() {
+    region.storedTotals = StoredTotals.ROLLUP;
     ScanPlan hour = askForAnHour();
     List<ScanPlan> plans =
         Stream.of(Aggregate.Function.SUM, Aggregate.Function.COUNT, Aggregate.Function.AVG)

@@ -229,7 +229,7 @@ class RegionModelTest {
   }
 
   private void abandonFlush() {
-    RegionStore.Rewrite flush = region.store.flush(schema(), now, true);
+    RegionStore.Rewrite flush = region.store.flush(schema(), now, region.storedTotals);
     flush.write().join();
     flush.abandon();
   }

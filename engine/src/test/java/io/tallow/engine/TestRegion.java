@@ -30,7 +30,7 @@ final class TestRegion {
   final MemoryFolder folder;
   final ColumnarEngine engine;
   RegionStore store;
-  boolean storesMinutes = true;
+  RegionStore.StoredTotals storedTotals = RegionStore.StoredTotals.ROLLUP_AND_PRIMER;
 
   /** Unless it is 0, every scan passes a sieve of this size, as if it had been short of memory. */
   long sieveBytes;
@@ -88,14 +88,14 @@ final class TestRegion {
 
   void flush(TableSchema schema, long now, Runnable meanwhile) {
     int flushed = log.size();
-    run(store.flush(schema, now, storesMinutes), meanwhile);
+    run(store.flush(schema, now, storedTotals), meanwhile);
     log.subList(0, flushed).clear();
   }
 
   /** Lets something happen between the start of a flush and its first step. */
   void flushAfter(TableSchema schema, long now, Runnable first) {
     int flushed = log.size();
-    RegionStore.Rewrite flush = store.flush(schema, now, storesMinutes);
+    RegionStore.Rewrite flush = store.flush(schema, now, storedTotals);
     first.run();
     run(flush, () -> {});
     log.subList(0, flushed).clear();
@@ -163,7 +163,7 @@ final class TestRegion {
   }
 
   void collectGarbage() {
-    folder.objects.keySet().retainAll(store.liveObjects());
+    folder.objects.keySet().retainAll(store.retainedObjects());
   }
 
   /** Opens its flushed rows on a node with other memory. */
@@ -178,6 +178,7 @@ final class TestRegion {
   void reopen(KeyRange range) {
     store.close();
     store = engine.open(range, manifest, folder).join();
+    store.prime(Runnable::run).join();
     log.forEach(store::apply);
   }
 

@@ -37,7 +37,7 @@ final class FarmMinutes {
   final long[] latest = new long[IN_WINDOW];
 
   /** The seconds that have rows. It too holds wherever some totals are current. */
-  private final Totals seconds = new Totals(SECONDS, 0, 1, -1, 0);
+  final Totals seconds = new Totals(SECONDS, 0, 1, -1, 0);
 
   /** How many series there is room for. */
   int capacity = 1;
@@ -125,7 +125,7 @@ final class FarmMinutes {
         : Arrays.copyOfRange(tagSet, tags.position(), tags.position() + length);
   }
 
-  private void grow(int newCapacity) {
+  void grow(int newCapacity) {
     seconds.grow(capacity, newCapacity);
     totals.forEach(each -> each.grow(capacity, newCapacity));
     capacity = newCapacity;

@@ -118,7 +118,7 @@ final class MinuteWindow {
     }
   }
 
-  private List<FarmMinutes> allFarms() {
+  List<FarmMinutes> allFarms() {
     List<FarmMinutes> all = new ArrayList<>(farms.values());
     all.add(others);
     return all;
@@ -139,9 +139,23 @@ final class MinuteWindow {
     account();
   }
 
+  /** Forgets the minutes that begin before a time. */
+  void makeStaleBefore(long time) {
+    for (long minute = firstMinute; minute <= lastMinute() && minute * MINUTE < time; minute++) {
+      for (FarmMinutes farm : allFarms()) {
+        farm.clear(Minutes.slotOf(minute));
+        farm.makeStale(Minutes.slotOf(minute));
+      }
+    }
+  }
+
+  long heapBytes() {
+    return allFarms().stream().mapToLong(FarmMinutes::heapBytes).sum();
+  }
+
   /** Tells the node's memory of its size. */
   void account() {
-    long bytes = isDropped ? 0 : allFarms().stream().mapToLong(FarmMinutes::heapBytes).sum();
+    long bytes = isDropped ? 0 : heapBytes();
     memory.resize(this, chargedBytes, bytes);
     chargedBytes = bytes;
   }

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ public final class RecentMinutes {
   private final long startedAt;
   private @Nullable MinuteWindow window;
   private long latestTime;
+  private long rightFrom = Long.MIN_VALUE;
   private boolean isClosed;
   private volatile Rollup.@Nullable Contents unreadable;
 
@@ -115,6 +118,53 @@ public final class RecentMinutes {
           ? null
           : new MinuteReader(kept, memory, query);
     }
+  }
+
+  /** Returns the totals of the rows applied so far, if it has any. Call it between two writes. */
+  public synchronized @Nullable WindowCopy copy(IntPredicate keepsColumn, long mostBytes) {
+    MinuteWindow kept = keptWindow();
+    if (kept == null) {
+      return null;
+    }
+    synchronized (kept) {
+      return WindowCopy.of(kept, keepsColumn, mostBytes, memory.now());
+    }
+  }
+
+  /**
+   * Starts from a copy of so many bytes, if there is room, before any write or scan.
+   *
+   * @param copyIsRightFrom earlier minutes are left stale
+   */
+  public void load(int length, Supplier<byte[]> copy, long copyIsRightFrom) {
+    if (!memory.hasRoomFor(length)) {
+      memory.dropUnused();
+    }
+    if (memory.hasRoomFor(length)) {
+      startFrom(WindowCopy.read(copy.get(), memory, range, writes), copyIsRightFrom);
+      memory.trim();
+    }
+  }
+
+  private synchronized void startFrom(MinuteWindow loaded, long isRightFrom) {
+    if (!isClosed) {
+      synchronized (loaded) {
+        loaded.latestTime = Math.max(loaded.latestTime, latestTime);
+        loaded.makeStaleBefore(isRightFrom);
+        loaded.account();
+      }
+      window = loaded;
+    }
+  }
+
+  /** Notes that rows before a time may have been deleted, which the totals go on counting. */
+  public synchronized void rowsMayBeGoneBefore(long time) {
+    rightFrom = Math.max(rightFrom, time);
+  }
+
+  /** Returns the time from which the totals count only rows that the region still has. */
+  public synchronized long rightFrom() {
+    return rightFrom;
   }
 
   public OpenSnapshots snapshots() {

@@ -148,6 +148,14 @@ public final class Manifest {
         rollups);
   }
 
+  public @Nullable Primer primer() {
+    return Primer.ofSection(section(Section.PRIMER));
+  }
+
+  public Manifest withPrimer(@Nullable Primer primer) {
+    return withSection(Section.PRIMER, primer == null ? new byte[0] : primer.toSection());
+  }
+
   public Corrections corrections() {
     return corrections;
   }
@@ -205,6 +213,7 @@ public final class Manifest {
             new Corrections(masks, null),
             rollups)
         .keeping(_ -> true)
+        .withPrimer(null)
         .withEachRollup(each -> each.corrected(staged.times(), nowNanos));
   }
 

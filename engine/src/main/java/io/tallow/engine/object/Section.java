@@ -29,7 +29,10 @@ public enum Section {
   FLUSH_MARK(5),
 
   /** A table's id, and those of two corrections that have taken effect. See {@link SettledMark}. */
-  SETTLED(6);
+  SETTLED(6),
+
+  /** See {@link Primer}. The engine keeps this one itself, and it needs cluster version 6. */
+  PRIMER(7);
 
   final int tag;
 

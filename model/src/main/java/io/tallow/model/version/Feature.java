@@ -11,6 +11,9 @@ public enum Feature {
   /** A flush records its columns' types and defaults, for an accepted loss. */
   FLUSHED_COLUMNS(6),
 
+  /** A flush stores the region's totals by minute in a primer, for its next owner. */
+  PRIMERS(6),
+
   /** A table records that it took its TTL from its database. */
   INHERITED_TTL(6),
 

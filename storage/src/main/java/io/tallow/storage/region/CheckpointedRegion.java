@@ -155,7 +155,8 @@ public final class CheckpointedRegion implements RegionObjects {
   }
 
   private CompletableFuture<Done> flush(RegionStore store) {
-    RegionStore.Rewrite flush = isDirty ? store.flush(withoutTtl, source.nowNanos(), false) : null;
+    RegionStore.Rewrite flush =
+        isDirty ? store.flush(withoutTtl, source.nowNanos(), RegionStore.StoredTotals.NONE) : null;
     isDirty = false;
     return run(flush);
   }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /** Applies earlier owners' logs to a region's store, a page at a time. */
@@ -59,9 +60,14 @@ final class Replay {
         services
             .loop()
             .adopt(services.engine().open(spec.range(), spec.manifest(), folder))
-            .thenApply(opened -> {
+            .thenCompose(opened -> {
               recent.load(opened.section(Section.RECENT_BATCHES));
-              return opened;
+              return services
+                  .loop()
+                  .adopt(
+                      opened.prime(
+                          task -> services.loop().offload(Executors.callable(task, Done.DONE))))
+                  .thenApply(_ -> opened);
             });
     if (spec.replay().stream().noneMatch(LogSpan::mayBeFlushed)) {
       return onto(services, flushed, spec, spec.replay(), recent);

@@ -153,7 +153,7 @@ final class Compactor {
     long ttl = region.schema().ttlNanos();
     long longest = Math.min(LONGEST_REST_NANOS, ttl == 0 ? Long.MAX_VALUE : ttl / LOOKS_PER_TTL);
     plan(region, Math.max(shortestRest(region), Math.min(2 * look.restNanos, longest)));
-    region.folder().collectGarbage(region.store().liveObjects());
+    region.folder().collectGarbage(region.store().retainedObjects());
     long began = services.loop().nanoTime();
     long bytesBefore = region.folder().writtenBytes();
     boolean[] wasSlow = {false};

@@ -1,9 +1,11 @@
 package io.tallow.storage.upkeep;
 
 import io.tallow.engine.RegionStore;
+import io.tallow.engine.RegionStore.StoredTotals;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.Feature;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.RegionExpiry;
 import io.tallow.storage.region.RegionFolder;
@@ -137,7 +139,7 @@ public final class Rewriter {
       return CompletableFuture.completedFuture(true);
     }
     RegionStore.Rewrite flush =
-        region.store().flush(keptSchema(), expiry.rewriteTime(), storesMinutes());
+        region.store().flush(keptSchema(), expiry.rewriteTime(), totalsToStore());
     region.recentBatches().handTo(flush, services.loop().nanoTime());
     region.tail().flushBegan(regions.logEnd().entry());
     return run(flush, regions.logEnd().entry())
@@ -145,9 +147,14 @@ public final class Rewriter {
             (committed, failure) -> region.tail().flushEnded(failure == null && committed));
   }
 
-  private boolean storesMinutes() {
-    return region.unflushedBytes()
-        >= services.config().flushBytes() / FLUSHES_TOO_SMALL_FOR_MINUTES;
+  private StoredTotals totalsToStore() {
+    long least = services.config().flushBytes() / FLUSHES_TOO_SMALL_FOR_MINUTES;
+    if (services.coordinator().isOn(Feature.PRIMERS)) {
+      return region.unflushedBytes() + region.store().storedBytes() >= least
+          ? StoredTotals.ROLLUP_AND_PRIMER
+          : StoredTotals.NONE;
+    }
+    return region.unflushedBytes() >= least ? StoredTotals.ROLLUP : StoredTotals.NONE;
   }
 
   /** Starts a rewrite once no other is under way. Gives false if it was not committed. */
@@ -330,10 +337,10 @@ public final class Rewriter {
             rewrite.abandon();
             // Its objects may be what has filled the disk.
             folder.failed();
-            folder.collectGarbage(region.store().liveObjects());
+            folder.collectGarbage(region.store().retainedObjects());
           } else if (committed) {
             rewrite.install();
-            folder.collectGarbage(region.store().liveObjects());
+            folder.collectGarbage(region.store().retainedObjects());
             installed.run();
           } else {
             rewrite.abandon();

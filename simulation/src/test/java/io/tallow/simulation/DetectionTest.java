@@ -18,14 +18,26 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When the leader gives up on a node, and when it does not. All times are simulated. */
+@ParameterizedClass(name = "with a deputy: {0}")
+@ValueSource(booleans = {false, true})
 final class DetectionTest {
-  private Stage stage = new Stage(2);
-  private final Region region = stage.region();
-  private final Machine owner = stage.owner(region);
+  private final boolean withDeputy;
+  private Stage stage;
+  private final Region region;
+  private final Machine owner;
+
+  DetectionTest(boolean withDeputy) {
+    this.withDeputy = withDeputy;
+    stage = Stage.withDeputy(2, withDeputy);
+    region = stage.region();
+    owner = stage.owner(region);
+  }
 
   @Test
   void shortPausesOfAProcessCauseNoFailover() {
@@ -60,7 +72,7 @@ final class DetectionTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aSilentLeadersHostIsJudgedDuringTheElection(long seed) {
-    stage = new Stage(seed);
+    stage = Stage.withDeputy(seed, withDeputy);
     assertJudgedOnceAFollowerLeads(() -> stage.world.runFor(Duration.ofMillis(600)));
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,11 +28,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Service while a host of seven stays slow or half cut off. All times are simulated. */
+@ParameterizedClass(name = "with a deputy: {0}")
+@ValueSource(booleans = {false, true})
 final class DoubtfulHostTest {
   private static final String DOUBTED = "host-5";
   private static final String STORAGE = "storage-5";
 
+  private final boolean withDeputy;
   private Stage stage;
+
+  DoubtfulHostTest(boolean withDeputy) {
+    this.withDeputy = withDeputy;
+  }
 
   /** {@code -Dtallow.seeds=FIRST-LAST} picks others. */
   static LongStream seeds() {
@@ -51,7 +59,7 @@ final class DoubtfulHostTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aHostCutFromAnySetOfOthersLeavesNoRegionBlind(long seed) {
-    stage = Stage.onSevenHosts(seed);
+    stage = onSevenHosts(seed);
     var random = stage.world.random();
     List<String> hosts = stage.cluster.hosts();
     String struck = hosts.get(random.nextInt(hosts.size()));
@@ -82,7 +90,7 @@ final class DoubtfulHostTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void twoSetsOfHostsCutFromEachOtherAreServedThroughTheRest(long seed) {
-    stage = Stage.onSevenHosts(seed);
+    stage = onSevenHosts(seed);
     var random = stage.world.random();
     List<String> hosts = new ArrayList<>(stage.cluster.hosts());
     Collections.shuffle(hosts, random);
@@ -115,7 +123,7 @@ final class DoubtfulHostTest {
 
   @Test
   void aHostCutFromAllButTheCoordinatorsHostsIsEmptiedAndGivenNothing() {
-    stage = Stage.onSevenHosts(8);
+    stage = onSevenHosts(8);
     for (String other : List.of("host-4", "host-6", "host-7")) {
       stage.cut(DOUBTED, other);
       stage.cut(other, DOUBTED);
@@ -133,7 +141,7 @@ final class DoubtfulHostTest {
 
   @Test
   void aHostCutFromTheGatewaysIsNamedAndEmptiedWithoutAFailover() {
-    stage = Stage.onSevenHosts(1);
+    stage = onSevenHosts(1);
     stage.cut(DOUBTED, "host-1");
     stage.cut(DOUBTED, "host-2");
 
@@ -152,7 +160,7 @@ final class DoubtfulHostTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aStorageNodeIsNotEmptiedForItsNeighboursCuts(long seed) {
-    stage = new Stage(seed);
+    stage = Stage.withDeputy(seed, withDeputy);
     Machine stalled = stage.world.machine("storage-4");
     stage.cut(List.of(stage.world.machine("gateway-2"), stalled), Role.COORDINATOR);
     stalled.pause();
@@ -169,7 +177,7 @@ final class DoubtfulHostTest {
   @ParameterizedTest
   @MethodSource("impairments")
   void aSlowHostIsAvoidedUntilItsProbationIsOver(Impairment impairment, long seed) {
-    stage = Stage.onSevenHosts(seed);
+    stage = onSevenHosts(seed);
     Runnable undo = impair(impairment, DOUBTED);
 
     stage.world.runFor(Duration.ofSeconds(12));
@@ -210,7 +218,7 @@ final class DoubtfulHostTest {
   @ParameterizedTest
   @MethodSource("fewSeeds")
   void aHostThatKeepsLosingPacketsNeverPassesItsProbation(long seed) {
-    stage = Stage.onSevenHosts(seed);
+    stage = onSevenHosts(seed);
     stage.slowLoad(Duration.ofMillis(500));
     for (int i = 0; i < 5; i++) {
       stage.cluster.addNode(STORAGE + "-" + i, Role.STORAGE, DOUBTED);
@@ -233,7 +241,7 @@ final class DoubtfulHostTest {
   @ParameterizedTest
   @MethodSource("impairments")
   void aSlowLeaderHandsOverAndGivesUpOnNoOtherHost(Impairment impairment, long seed) {
-    stage = Stage.onSevenHosts(seed);
+    stage = onSevenHosts(seed);
     Machine leader = stage.leader();
     String host = stage.cluster.hostOf(leader);
     impair(impairment, host);
@@ -252,7 +260,7 @@ final class DoubtfulHostTest {
 
   @Test
   void leadershipStopsMovingWhenLeadingIsWhatMakesAHostSlow() {
-    stage = Stage.onSevenHosts(1);
+    stage = onSevenHosts(1);
     List<Machine> leaders = new ArrayList<>();
     for (int second = 0; second < 50; second++) {
       if (leaders.isEmpty() || !leaders.getLast().equals(stage.leader())) {
@@ -282,7 +290,7 @@ final class DoubtfulHostTest {
   }
 
   private List<Machine> cutOffEachLeaderForFiveMinutes() {
-    stage = Stage.onSevenHosts(1);
+    stage = onSevenHosts(1);
     stage.slowLoad(Duration.ofSeconds(2));
     List<Machine> leaders = new ArrayList<>();
     for (int second = 0; second < 300; second++) {
@@ -299,7 +307,7 @@ final class DoubtfulHostTest {
   @ParameterizedTest
   @MethodSource("impairments")
   void whenAllAreSlowNobodyIs(Impairment impairment, long seed) {
-    stage = Stage.onSevenHosts(seed);
+    stage = onSevenHosts(seed);
     stage.cluster.hosts().forEach(host -> impair(impairment, host));
 
     stage.world.runFor(Duration.ofSeconds(20));
@@ -312,7 +320,7 @@ final class DoubtfulHostTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 4})
   void aHostThatIsSlowOnlyToTheDisksIsEmptied(long seed) {
-    stage = Stage.onSevenHosts(seed);
+    stage = onSevenHosts(seed);
     String host = seed % 2 == 0 ? DOUBTED : stage.cluster.hostOf(stage.leader());
     List<Machine> slowed = stage.cluster.onHost(host);
     for (Machine disk : stage.cluster.machines(Role.DISK)) {
@@ -329,7 +337,7 @@ final class DoubtfulHostTest {
 
   @Test
   void theFifthHostToFallSilentIsGivenUpAsSoonAsTheFirst() {
-    stage = Stage.onSevenHosts(5);
+    stage = onSevenHosts(5);
     for (String host : List.of("host-7", "host-6", "host-5", "host-4", "host-3")) {
       long next = stage.world.nanoTime() + Duration.ofSeconds(5).toNanos();
       List<Machine> machines = stage.cluster.onHost(host);
@@ -349,7 +357,7 @@ final class DoubtfulHostTest {
 
   @Test
   void theThirdProcessToStallIsGivenUpAsSoonAsTheFirst() {
-    stage = Stage.onSevenHosts(9);
+    stage = onSevenHosts(9);
     for (String node : List.of("storage-7", "storage-6", STORAGE)) {
       stage.world.machine(node).pause();
       assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY)))
@@ -365,7 +373,7 @@ final class DoubtfulHostTest {
   @ParameterizedTest(name = "seed {0}, with their disk nodes: {1}")
   @CsvSource({"1, false", "2, false", "1, true", "2, true", "3, true", "4, true"})
   void hostsThatKeepPausingTogetherDoNotPutOffAnothersFailover(long seed, boolean withDisks) {
-    stage = Stage.onSevenHosts(seed);
+    stage = onSevenHosts(seed);
     List<Machine> pausing = new ArrayList<>();
     for (int host = 8; host <= 10; host++) {
       pausing.add(stage.cluster.addNode("storage-" + host, Role.STORAGE, "host-" + host));
@@ -396,7 +404,7 @@ final class DoubtfulHostTest {
   }
 
   private boolean failsOverAfterALongSplit(long seed) {
-    stage = Stage.onSevenHosts(seed);
+    stage = onSevenHosts(seed);
     Runnable split =
         () -> {
           for (String most : List.of("host-4", "host-5", "host-6", "host-7")) {
@@ -435,7 +443,7 @@ final class DoubtfulHostTest {
 
   @Test
   void probationIsHeldAgainstAThirdOfTheNodesAtMost() {
-    stage = Stage.onSevenHosts(11);
+    stage = onSevenHosts(11);
     List<String> returned = List.of(STORAGE, "storage-6", "storage-7");
     returned.forEach(
         node -> stage.killForAWhile(stage.world.machine(node), Duration.ofMillis(500)));
@@ -449,7 +457,7 @@ final class DoubtfulHostTest {
 
   @Test
   void aRescueAvoidsEveryNodeOfADoubtfulHost() {
-    stage = Stage.onSevenHosts(6);
+    stage = onSevenHosts(6);
     stage.cluster.addNode("storage-8", Role.STORAGE, DOUBTED);
     stage.cut(DOUBTED, "host-1");
     stage.cut(DOUBTED, "host-2");
@@ -463,7 +471,7 @@ final class DoubtfulHostTest {
 
   @Test
   void aGatewayThatIsCutOffTogetherWithTheLeaderSendsItsClientsAwayAtOnce() {
-    stage = Stage.onSevenHosts(12);
+    stage = onSevenHosts(12);
     String host = stage.cluster.hostOf(stage.leader());
     Machine gateway = stage.cluster.addNode("gateway-3", Role.GATEWAY, host);
     stage.world.runFor(Duration.ofSeconds(2));
@@ -479,7 +487,7 @@ final class DoubtfulHostTest {
 
   @Test
   void aGatewaySendsItsClientsAwayOnlyWhenAnotherWouldDoBetter() {
-    stage = Stage.onSevenHosts(7);
+    stage = onSevenHosts(7);
     List<Machine> gateways = stage.cluster.machines(Role.GATEWAY);
     Supplier<List<Boolean>> fitness =
         () -> gateways.stream().map(gateway -> stage.cluster.router(gateway).isFit()).toList();
@@ -502,6 +510,10 @@ final class DoubtfulHostTest {
     assertThat(stage.world.runUntil(() -> fitness.get().contains(false), Duration.ofSeconds(5)))
         .as("the coordinators are away")
         .isFalse();
+  }
+
+  private Stage onSevenHosts(long seed) {
+    return Stage.onSevenHosts(Stage.withDeputy(seed, withDeputy));
   }
 
   private Runnable impair(Impairment impairment, String host) {

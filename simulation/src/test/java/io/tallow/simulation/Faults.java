@@ -86,6 +86,21 @@ final class Faults {
     }
   }
 
+  /** Draws a fault for the node that some storage node takes for its deputy. */
+  void strikeADeputy() {
+    Machine deputy = cluster.deputyOf(pick(cluster.machines(Role.STORAGE)));
+    if (deputy == null) {
+      return;
+    }
+    switch (world.random().nextInt(5)) {
+      case 0 -> crash("kill", List.of(deputy), Machine::kill);
+      case 1 -> pause(deputy);
+      case 2 -> cut(List.of(deputy), cluster.machines(Role.COORDINATOR));
+      case 3 -> cut(List.of(deputy), cluster.machines(Role.STORAGE));
+      default -> deputy.shiftWallClock(Duration.ofSeconds(world.random().nextInt(-600, 600)));
+    }
+  }
+
   /** Crashes the leader between an entry's commit and the messages that follow from it. */
   void afterCommit() {
     if (active && commitsUntilCrash-- == 0) {

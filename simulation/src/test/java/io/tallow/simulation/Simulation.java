@@ -29,6 +29,9 @@ final class Simulation {
   /** The same for the tenants that send SQL, and for uneven faults. */
   static final long FIRST_SEED_WITH_SQL = 100_000_001;
 
+  /** From here on the cell has a deputy, and some faults aim at it. */
+  static final long FIRST_SEED_WITH_DEPUTIES = 1_000_000_001;
+
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
 
   final World world;
@@ -57,14 +60,17 @@ final class Simulation {
     catalog = new CommittedCatalog(world, violations);
     IdealConsensus consensus = new IdealConsensus(world, violations);
     cluster = new SimulatedCluster(world, consensus);
+    cluster.deputiesAlways |= seed >= FIRST_SEED_WITH_DEPUTIES;
     history = new RowHistory(world, violations, catalog);
     client = new RowClient(world, violations, history);
     operator = new Operator(world, violations, catalog, cluster);
     faults = new Faults(world, cluster, consensus, fault -> logger.info("FAULT: {}", fault));
     var stamps = new StampChecks(violations, cluster);
+    var probes = new ProbeChecks(world, violations);
     cluster.watchLogs(stamps::logged);
     consensus.afterEachCommit(() -> {
       stamps.committed();
+      probes.committed(cluster.committedState());
       catalog.apply(cluster.committedSince(catalog.index()));
       catalog.noteProcedures(cluster.committed());
       faults.afterCommit();
@@ -82,6 +88,7 @@ final class Simulation {
         (node, request, reply, failure) -> {
           usualChecks.answered(node, request, reply, failure);
           stamps.answered(request, reply);
+          probes.answered(node, request, reply);
           lookAlikes.answered(node, request, reply, failure);
         };
     world.links().observeWith(replyChecks);
@@ -116,6 +123,9 @@ final class Simulation {
     }
     if (seed >= FIRST_SEED_WITH_SQL) {
       repeat(world.random().nextInt(2000, 8000), faults::injectUneven);
+    }
+    if (seed >= FIRST_SEED_WITH_DEPUTIES) {
+      repeat(3000, faults::strikeADeputy);
     }
     for (SqlTenant tenant : tenants) {
       repeat(200, tenant::changeIfIdle);

@@ -38,6 +38,12 @@ final class SimulationTest {
   }
 
   @Test
+  void theyHoldWithADeputyToo() {
+    long first = Simulation.FIRST_SEED_WITH_DEPUTIES;
+    assertThat(failuresOf(LongStream.range(first, first + 40))).isEmpty();
+  }
+
+  @Test
   void aSeedWithSqlReproducesItsRun() {
     Simulation.Summary first = new Simulation(Simulation.FIRST_SEED_WITH_SQL).run();
 

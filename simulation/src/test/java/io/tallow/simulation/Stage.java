@@ -118,6 +118,11 @@ final class Stage {
     world.runFor(Duration.ofMillis(300));
   }
 
+  /** With true, the cell has a deputy although it is the only one. */
+  static Stage withDeputy(long seed, boolean forced) {
+    return new Stage(seed, null, cluster -> cluster.deputiesAlways |= forced);
+  }
+
   /** One coordinator speaks no later version. */
   static Stage heldAtVersion(int version) {
     return heldAtVersion(version, 1);
@@ -134,7 +139,10 @@ final class Stage {
 
   /** Three more hosts, and a table with regions on all seven. */
   static Stage onSevenHosts(long seed) {
-    Stage stage = new Stage(seed);
+    return onSevenHosts(new Stage(seed));
+  }
+
+  static Stage onSevenHosts(Stage stage) {
     for (int host = 5; host <= 7; host++) {
       stage.cluster.addNode("disk-" + host, Role.DISK, "host-" + host);
       stage.cluster.addNode("storage-" + host, Role.STORAGE, "host-" + host);

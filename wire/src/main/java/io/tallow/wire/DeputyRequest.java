@@ -3,12 +3,51 @@ package io.tallow.wire;
 import io.tallow.model.version.Since;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests that a disk node carries out in the leader's place. Each is safe to repeat. Any disk
  * node answers them, since two may be taken for the deputy while a change of deputy spreads.
  */
 public sealed interface DeputyRequest<R> extends Request<R> {
+  /**
+   * Has a disk node probe a cell in the leader's place, and report.
+   *
+   * @param probe what to pass on, with the hold for storage nodes and for the report
+   * @param roster the digest of the members, as they were at the probe's index
+   * @param members null if the deputy should have them already
+   * @param withheld the places of the members that only the leader probes
+   * @param lateMillis from when an owed answer is urgent
+   * @param lastReport the last that the leader has read. Unless it is the last sent, all is news.
+   */
+  @Since(6)
+  record WatchCell(
+      Probe probe,
+      long roster,
+      @Nullable List<Member> members,
+      List<Integer> withheld,
+      int lateMillis,
+      long lastReport)
+      implements DeputyRequest<CellReport> {}
+
+  /** One life of a storage or disk node, with its live lease or 0. */
+  record Member(Address address, long bootId, long lease, boolean isStorage) {
+    public boolean isAnswering(Probe.Reply reply) {
+      return reply.bootId() == bootId && (lease == 0 || reply.lease() == lease);
+    }
+
+    /** Two rosters with one digest could cost a node its lease, and nothing more (S8). */
+    public static long digestOf(List<Member> members) {
+      long digest = 1;
+      for (Member member : members) {
+        for (long part : new long[] {member.address.hashCode(), member.bootId, member.lease}) {
+          digest = Long.rotateLeft((digest ^ part) * 0x9e3779b97f4a7c15L, 31);
+        }
+      }
+      return digest;
+    }
+  }
+
   /**
    * Has a request put to the leader together with others.
    *

@@ -29,4 +29,16 @@ public record DiskHealth(
       boolean slow, boolean caughtUp, int missingCopies, int regionFolders, long freeBytes) {
     this(slow, caughtUp, missingCopies, regionFolders, freeBytes, null, Long.MAX_VALUE, 0);
   }
+
+  public DiskHealth withFreeBytes(long bytes) {
+    return new DiskHealth(
+        slow,
+        caughtUp,
+        missingCopies,
+        regionFolders,
+        bytes,
+        awaitingRoom,
+        repairedMiss,
+        keptFreeBytes);
+  }
 }

@@ -40,6 +40,22 @@ public record Probe(
   }
 
   /**
+   * Returns this probe as a deputy sends it to a member, so long after it came. The time runs on by
+   * the deputy's monotonic clock, as it would by the member's.
+   */
+  public Probe passedOn(DeputyRequest.Member member, int hold, long ageNanos) {
+    Retention kept = member.isStorage() ? retention : null;
+    ClusterTime time = kept == null ? null : kept.time();
+    long nanos = wallNanos;
+    if (kept != null && time != null) {
+      time = time.after(ageNanos);
+      kept = new Retention(kept.deletableNanos(), kept.isOnOneHost(), kept.holds(), time);
+      nanos = wallNanos == UNKNOWN_TIME ? UNKNOWN_TIME : time.nanos();
+    }
+    return new Probe(leader, hold, member.lease(), index, nanos, advice, version, kept, deputy);
+  }
+
+  /**
    * What else decides when rows are deleted.
    *
    * @param deletableNanos outside the held databases, no backup needs the rows that had expired by

@@ -82,6 +82,13 @@ final class Advisor {
     };
   }
 
+  /** A node that should stand aside is not delegated, so one advice suits all the others. */
+  Probe.Advice adviceForCell(List<NodeWatch> members) {
+    return liveness.health.anyCut || members.stream().anyMatch(this::missesARunningPeer)
+        ? new Probe.Advice(false, List.of(), someDisks)
+        : Probe.Advice.NONE;
+  }
+
   /** A cut is reported only after seconds, and the node may know no relay until then. */
   private boolean missesARunningPeer(NodeWatch node) {
     List<Address> silent = node.reply == null ? null : node.reply.silentPeers();

@@ -75,12 +75,11 @@ public final class Deputies {
     }
   }
 
-  /** The cells from 0 that should have deputies. One cell is less work than a go-between saves. */
+  /** The cells from 0 that should have deputies. One cell or one host gains nothing by them. */
   int countCells() {
     int cells = committed.sites().countCells();
-    return Feature.DEPUTIES.isOn(committed.version()) && (cells > 1 || config.deputiesAlways())
-        ? cells
-        : 0;
+    boolean areOfUse = (cells > 1 || config.deputiesAlways()) && committed.sites().countHosts() > 1;
+    return areOfUse && Feature.DEPUTIES.isOn(committed.version()) ? cells : 0;
   }
 
   /** Replaces the deputies that are late, impaired or leaving. */

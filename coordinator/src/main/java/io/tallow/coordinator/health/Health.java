@@ -111,6 +111,9 @@ final class Health {
       host.nodes.add(node);
     }
     node.reply = null;
+    node.isDelegated = false;
+    node.isTakenBack = false;
+    host.unreportedFrom = Long.MAX_VALUE;
     node.gone = false;
     node.hasDied = false;
     node.uselessSince = NEVER;
@@ -158,6 +161,7 @@ final class Health {
     }
     showedLife(node, hold);
     node.reply = reply;
+    node.isTakenBack = false;
     node.gone = false;
     // A storage node is back only with a new lease.
     node.hasDied &= node.identity.role() == Role.STORAGE;
@@ -179,6 +183,30 @@ final class Health {
     node.silentFrom = now;
     node.dueAtUptime = uptime;
     node.vouchedUntil = Math.min(node.vouchedUntil, uptime);
+  }
+
+  /**
+   * A report, which speaks until this uptime, says that the node answers on time. It has nothing
+   * due until it is taken back, which is always sooner than this.
+   */
+  void vouched(NodeWatch node, long until) {
+    showedLife(node, patience);
+    node.dueAt = now + patience;
+    node.vouchedUntil = until;
+  }
+
+  /** A node that has just been taken back has owed its deputy an answer for so long. */
+  void lateFor(NodeWatch node, long nanos) {
+    node.dueAt = now - nanos;
+    dueAnswers.note(node);
+    node.silentFrom = node.dueAt;
+    node.host.silentFrom = Math.min(node.host.silentFrom, node.dueAt);
+    node.vouchedUntil = Math.min(node.vouchedUntil, uptime - nanos);
+  }
+
+  void wasBusy(NodeWatch node) {
+    node.behindAt = now;
+    node.busyAt = now;
   }
 
   /** An observer has reached the node, or its process has said that it runs. */
@@ -282,6 +310,7 @@ final class Health {
       soonest = other.silentFrom > now ? Math.min(soonest, other.silentFrom) : soonest;
     }
     host.silentFrom = soonest;
+    host.unreportedFrom = Long.MAX_VALUE;
   }
 
   private void leaveHost(NodeWatch node) {

@@ -19,6 +19,12 @@ final class HostWatch {
   /** From when all its nodes count as silent. */
   long silentFrom = Health.NEVER;
 
+  /**
+   * Since when a late deputy has kept the leader from hearing of it. That counts against nobody,
+   * and only shows that many hosts may be out of reach together.
+   */
+  long unreportedFrom = Long.MAX_VALUE;
+
   /** When one of its nodes last restarted. */
   long restartedAt = Health.NEVER;
 
@@ -35,6 +41,10 @@ final class HostWatch {
 
   HostWatch(String name) {
     this.name = name;
+  }
+
+  void unreportedSince(long time) {
+    unreportedFrom = Math.min(unreportedFrom, time);
   }
 
   @Nullable String rack() {

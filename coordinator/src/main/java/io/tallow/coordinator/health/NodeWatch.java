@@ -74,6 +74,12 @@ final class NodeWatch {
   /** Whether it has been found dead, and has not come back. A death counts during probation too. */
   boolean hasDied;
 
+  /** Whether its deputy vouches for it, so that the leader sends it no probes. */
+  boolean isDelegated;
+
+  /** Whether it has yet to answer the leader since it was last delegated. */
+  boolean isTakenBack;
+
   /** Whether nothing listens at the node's address. */
   boolean gone;
 

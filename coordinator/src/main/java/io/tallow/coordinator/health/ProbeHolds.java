@@ -27,6 +27,7 @@ final class ProbeHolds {
   private static final int FOLLOWER_MILLIS = 148;
 
   private static final int NODES_A_MILLISECOND = 5;
+  private static final int GATEWAY_PROBES_A_SECOND = 200;
   private static final int MOST_NODES_WITHOUT_TURNS = 1000;
 
   private final Health health;
@@ -55,11 +56,19 @@ final class ProbeHolds {
     if (role != Role.STORAGE) {
       return HOST_MILLIS;
     }
-    int hold =
-        Math.max(
-            node.host.nodes.size() * FIRST_MILLIS, health.nodes().size() / NODES_A_MILLISECOND);
     // The random part keeps a host's nodes from answering together.
-    return Math.clamp(hold, SHORTEST_MILLIS, HOST_MILLIS) - random.nextInt(FIRST_MILLIS);
+    return forStorage(node.host.nodes.size()) - random.nextInt(FIRST_MILLIS);
+  }
+
+  /** Where deputies watch the cells, gateways would make most of the leader's packets. */
+  static int forGateway(int gateways) {
+    return Math.clamp(gateways * 1000L / GATEWAY_PROBES_A_SECOND, HOST_MILLIS, LONGEST_MILLIS);
+  }
+
+  /** A deputy has few nodes to ask, so they need not take turns. */
+  int forStorage(int nodesOnHost) {
+    int hold = Math.max(nodesOnHost * FIRST_MILLIS, health.nodes().size() / NODES_A_MILLISECOND);
+    return Math.clamp(hold, SHORTEST_MILLIS, HOST_MILLIS);
   }
 
   /**
@@ -86,6 +95,7 @@ final class ProbeHolds {
 
   /** A gateway judges its own path to the cluster by the probes that it gets. */
   private static boolean takesTurns(NodeWatch node) {
-    return node.identity.role() == Role.STORAGE || node.identity.role() == Role.DISK;
+    Role role = node.identity.role();
+    return !node.isDelegated && (role == Role.STORAGE || role == Role.DISK);
   }
 }

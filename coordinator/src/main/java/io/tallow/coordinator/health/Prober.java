@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one probe outstanding to every node, and notes the answers. */
+/** Keeps one probe outstanding to every node that no deputy vouches for, and notes the answers. */
 public final class Prober {
   /** Hears what cannot wait for the next periodic check. */
   public interface Listener {
@@ -84,8 +84,11 @@ public final class Prober {
   private final Advisor advisor;
   private final ProbeHolds holds;
   private final Deputies deputies;
+  private final CellReports cells;
   private final Listener listener;
   private final Map<String, Line> lines = new HashMap<>();
+  private final Deque<Runnable> firstProbes = new ArrayDeque<>();
+  private boolean isPausing;
 
   /** Probes say only what is committed (S1). */
   public Prober(
@@ -106,6 +109,7 @@ public final class Prober {
     holds = new ProbeHolds(health, config.self().name(), term.random());
     advisor = new Advisor(committed, liveness, fitness, config.self());
     deputies = new Deputies(committed, health, config);
+    cells = new CellReports(term, committed, health, deputies, this);
   }
 
   public Deputies deputies() {
@@ -115,7 +119,6 @@ public final class Prober {
   /** Every node gets a full period, except those that may have failed with the last leader. */
   public void start(@Nullable Predecessor predecessor) {
     long now = health.now;
-    Deque<Runnable> firstProbes = new ArrayDeque<>();
     Set<String> urgent = predecessor == null ? Set.of() : replicasOfLogsOn(predecessor.host());
     for (Node node : committed.nodes()) {
       if (predecessor != null && node.identity().host().equals(predecessor.host())) {
@@ -134,6 +137,8 @@ public final class Prober {
             };
         if (urgent.contains(node.name())) {
           firstProbes.addFirst(first);
+        } else if (isInACellWithADeputy(node)) {
+          line.watch.isDelegated = true;
         } else {
           firstProbes.addLast(first);
         }
@@ -143,9 +148,8 @@ public final class Prober {
     if (predecessor != null) {
       health.silentFor(predecessor.host(), term.nanoTime() - predecessor.silentFrom());
     }
-    deputies.review();
-    term.every(Health.REVIEW_PERIOD, deputies::review);
-    connectGradually(firstProbes);
+    cells.review();
+    connectGradually();
     term.every(ADVICE_PERIOD, advisor::refresh);
   }
 
@@ -158,14 +162,79 @@ public final class Prober {
         .collect(Collectors.toSet());
   }
 
-  /** Opening thousands of connections at once would keep a new leader from all other work. */
-  private void connectGradually(Deque<Runnable> firstProbes) {
-    for (int i = 0; i < CONNECTIONS_AT_ONCE && !firstProbes.isEmpty(); i++) {
+  private boolean isInACellWithADeputy(Node node) {
+    return (node.role() == Role.STORAGE || node.role() == Role.DISK)
+        && node.cell() < deputies.countCells();
+  }
+
+  /** Opening thousands of connections at once would keep the leader from all other work. */
+  private void connectGradually() {
+    if (isPausing || firstProbes.isEmpty()) {
+      return;
+    }
+    int count = 0;
+    for (; count < CONNECTIONS_AT_ONCE && !firstProbes.isEmpty(); count++) {
       firstProbes.remove().run();
     }
-    if (!firstProbes.isEmpty()) {
-      term.schedule(CONNECTION_PAUSE, () -> connectGradually(firstProbes));
+    isPausing = true;
+    term.schedule(
+        CONNECTION_PAUSE.multipliedBy(count).dividedBy(CONNECTIONS_AT_ONCE),
+        () -> {
+          isPausing = false;
+          connectGradually();
+        });
+  }
+
+  /** Asks a delegated node directly from now on. */
+  void takeBack(@Nullable NodeWatch watch) {
+    Line line = watch == null || !watch.isDelegated ? null : lines.get(watch.identity.name());
+    if (line != null) {
+      line.watch.isDelegated = false;
+      line.watch.isTakenBack = true;
+      health.dueNow(line.watch);
+      health.lateFor(line.watch, 0);
+      probe(line, 0);
     }
+  }
+
+  void takeBackGradually(List<NodeWatch> watches) {
+    watches.forEach(watch -> firstProbes.add(() -> takeBack(watch)));
+    connectGradually();
+  }
+
+  /** Takes an answer that came through the node's deputy, and leaves the node to that deputy. */
+  void delegate(NodeWatch watch, long lease, Probe.Reply reply) {
+    Line line = lines.get(watch.identity.name());
+    if (line != null) {
+      line.probes++;
+      watch.isDelegated = true;
+      note(line, lease, reply, health.patience);
+    }
+  }
+
+  /** Returns the probe that a deputy passes on to these members. */
+  Probe probeForCell(NodeIdentity deputy, List<NodeWatch> members) {
+    int nodesOnHost = members.stream().mapToInt(node -> node.host.nodes.size()).min().orElse(1);
+    return newProbe(holds.forStorage(nodesOnHost), 0, advisor.adviceForCell(members), true, deputy);
+  }
+
+  private Probe newProbe(
+      int holdMillis,
+      long lease,
+      Probe.Advice advice,
+      boolean withRetention,
+      @Nullable NodeIdentity deputy) {
+    ClusterTime time = clock.announced();
+    return new Probe(
+        config.self().address(),
+        holdMillis,
+        lease,
+        committed.index(),
+        time.nanos(),
+        advice,
+        committed.version(),
+        withRetention ? clock.retention(time) : null,
+        deputy == null ? null : deputy.address());
   }
 
   /** Starts afresh with a node whose new life or lease has just been committed. */
@@ -192,7 +261,7 @@ public final class Prober {
   }
 
   private void probe(Line line, int holdMillis) {
-    if (!isCurrent(line)) {
+    if (!isCurrent(line) || line.watch.isDelegated) {
       return;
     }
     refresh(line);
@@ -204,21 +273,13 @@ public final class Prober {
       return;
     }
 
-    ClusterTime time = clock.announced();
-    NodeIdentity deputy = deputies.of(node);
     Probe probe =
-        new Probe(
-            config.self().address(),
+        newProbe(
             holdMillis,
             line.lease,
-            committed.index(),
-            time.nanos(),
             advisor.adviceFor(node.identity(), line.watch),
-            committed.version(),
-            node.role() == Role.STORAGE || node.role() == Role.GATEWAY
-                ? clock.retention(time)
-                : null,
-            deputy == null ? null : deputy.address());
+            node.role() == Role.STORAGE || node.role() == Role.GATEWAY,
+            deputies.of(node));
     int number = ++line.probes;
     if (line.destination == null) {
       line.destination = term.destination(node.identity().address());
@@ -237,7 +298,7 @@ public final class Prober {
             gone(node);
             term.schedule(STRANGER_PAUSE, () -> probe(line, 0));
           } else if (confirms(node, probe, reply)) {
-            answered(node, line, probe, reply);
+            answered(line, probe, reply);
           } else {
             if (reply.bootId() == node.identity().bootId()) {
               health.seen(node.name());
@@ -275,12 +336,17 @@ public final class Prober {
     return !line.ended;
   }
 
-  void hurryIfSilent(List<HostWatch> hosts) {
-    if (holds.areInTurns()) {
-      for (HostWatch host : hosts) {
+  void reviewCells() {
+    cells.review();
+  }
 
-        if (health.now - host.silentFrom > health.inquiry / 2) {
-          List.copyOf(host.nodes).forEach(this::hurry);
+  void hurryIfSilent(List<HostWatch> hosts) {
+    for (HostWatch host : hosts) {
+      if (health.now - host.silentFrom > health.inquiry / 2) {
+        List<NodeWatch> nodes = List.copyOf(host.nodes);
+        nodes.forEach(this::takeBack);
+        if (holds.areInTurns()) {
+          nodes.forEach(this::hurry);
         }
       }
     }
@@ -291,6 +357,7 @@ public final class Prober {
     Line line = watch == null ? null : lines.get(watch.identity.name());
     if (line != null
         && line.watch.reply != null
+        && !line.watch.isDelegated
         && line.watch.dueAt - health.now > MILLISECONDS.toNanos(ProbeHolds.SHORTEST_MILLIS)
         && health.now - line.hurriedAt > MILLISECONDS.toNanos(2 * ProbeHolds.HOST_MILLIS)) {
       line.hurriedAt = health.now;
@@ -320,26 +387,37 @@ public final class Prober {
     return false;
   }
 
-  private void answered(Node node, Line line, Probe probe, Probe.Reply reply) {
+  private void answered(Line line, Probe probe, Probe.Reply reply) {
+    boolean isSteered = probe.advice().standAside() || probe.advice().crowded();
+    int hold =
+        line.watch.identity.role() == Role.GATEWAY && !isSteered && deputies.countCells() > 0
+            ? ProbeHolds.forGateway(committed.nodes(Role.GATEWAY).size())
+            : holds.millisFor(line.watch);
+    note(line, probe.lease(), reply, MILLISECONDS.toNanos(hold));
+    probe(line, hold);
+  }
+
+  private void note(Line line, long lease, Probe.Reply reply, long holdNanos) {
     NodeWatch watch = line.watch;
     boolean wasHealthy = watch.reply != null && watch.reply.healthy() && health.isUp(watch);
-    int hold = holds.millisFor(watch);
-    health.answered(watch, reply, MILLISECONDS.toNanos(hold));
+    health.answered(watch, reply, holdNanos);
     line.failuresInARow = 0;
     if (reply.wallNanos() != Probe.UNKNOWN_TIME
-        && health.uptime - watch.host.clockReadAt >= CLOCK_PERIOD.toNanos()
-        && !node.identity().host().equals(config.self().host())) {
+        && (watch.isDelegated || health.uptime - watch.host.clockReadAt >= CLOCK_PERIOD.toNanos())
+        && !watch.host.name.equals(config.self().host())) {
       watch.host.clockReadAt = health.uptime;
-      clock.heardClock(node.identity().host(), reply.wallNanos());
+      clock.heardClock(watch.host.name, reply.wallNanos());
     }
     clock.heardExpiry(reply);
-    if (probe.lease() != 0) {
-      blackout.leaseAnswered(probe.lease());
+    if (lease != 0) {
+      blackout.leaseAnswered(lease);
     }
     if (!wasHealthy && reply.healthy()) {
-      listener.becameUsable(node.name());
+      listener.becameUsable(line.node);
     }
-    probe(line, hold);
+    if (reply.silentPeers() != null && line.node.equals(config.self().name())) {
+      reply.silentPeers().forEach(peer -> cells.keep(health.byAddress.get(peer)));
+    }
     if (reply.silentPeers() != null && holds.areInTurns()) {
       reply.silentPeers().forEach(peer -> hurry(health.byAddress.get(peer)));
     }

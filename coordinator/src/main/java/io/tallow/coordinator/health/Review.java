@@ -157,8 +157,7 @@ final class Review {
     if (cores.occupied() > SATURATED
         || (cores.areScarce() && cores.waiting() > 2 * cores.running())
         || (node.reply != null && node.reply.busy())) {
-      node.behindAt = now;
-      node.busyAt = now;
+      health.wasBusy(node);
     }
     if (cores.areScarce() && cores.lagMillis() >= LAG_MILLIS) {
       health.hostOf(node).nodes.forEach(neighbour -> neighbour.busyAt = now);
@@ -169,7 +168,7 @@ final class Review {
     long longest = host.lately.longest(now);
     for (NodeWatch node : host.nodes) {
       if (!node.isDead() && !node.gone) {
-        longest = Math.max(longest, now - node.dueAt);
+        longest = Math.max(longest, now - Math.min(node.dueAt, host.unreportedFrom));
       }
     }
     return longest;

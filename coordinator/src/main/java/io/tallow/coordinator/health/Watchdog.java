@@ -78,6 +78,7 @@ public final class Watchdog {
    */
   private void tick(Prober prober) {
     liveness.advanceClock();
+    prober.reviewCells();
     List<HostWatch> lateHosts =
         health.dueAnswers.dueBefore(health.now - health.inquiry / 2).stream()
             .map(health::hostOf)
@@ -173,7 +174,7 @@ public final class Watchdog {
   }
 
   private long unexplainedSilence(HostWatch host) {
-    long silence = Math.max(0, health.now - host.silentFrom);
+    long silence = Math.max(0, health.now - Math.min(host.silentFrom, host.unreportedFrom));
     return silence > Review.LONGEST_WAIT || host.nodes.stream().anyMatch(node -> node.gone)
         ? 0
         : silence;

@@ -20,10 +20,12 @@ import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.DeputyRequest;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.DiskHealth;
 import io.tallow.wire.DiskRequest;
@@ -38,6 +40,8 @@ import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.deputy.Deputy;
+import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -78,6 +82,7 @@ final class PaperFleet implements Network {
     boolean storageIsSilent;
     int regionsThatSaturate = Integer.MAX_VALUE;
     @Nullable String rack;
+    @Nullable Deputy deputy;
     List<DiskDuties.LogDuty> logs = List.of();
 
     Host(int number) {
@@ -108,12 +113,16 @@ final class PaperFleet implements Network {
   }
 
   PaperFleet(World world, int hostCount, IntFunction<@Nullable String> rackOf) {
+    this(world, hostCount, rackOf, VersionRange.OF_THIS_BUILD);
+  }
+
+  PaperFleet(World world, int hostCount, IntFunction<@Nullable String> rackOf, VersionRange build) {
     this.rackOf = rackOf;
     this.world = world;
     Environment machine = world.machine("leader").boot();
     loop = machine.loop();
     var self = new NodeIdentity("leader", Role.COORDINATOR, "leader", new Address("leader", 0), 1);
-    var config = CoordinatorConfig.of(self, List.of(self.address()), 3);
+    var config = CoordinatorConfig.of(self, List.of(self.address()), 3).withVersions(build);
     leader =
         new Leader(
             new Environment(loop, this, machine.volume()),
@@ -206,6 +215,7 @@ final class PaperFleet implements Network {
     host.silent = false;
     host.killed = false;
     host.bootId++;
+    host.deputy = null;
     host.lease = 0;
     ask(new CoordinatorRequest.Register(identity(Role.DISK, host)));
     takeLease(host);
@@ -243,11 +253,16 @@ final class PaperFleet implements Network {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // The request's type determines its reply's.
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
+    refusedCalls += hostAt(to).killed ? 1 : 0;
+    probes += request instanceof Probe || request instanceof DeputyRequest.WatchCell ? 1 : 0;
+    return deliver(to, request, timeout);
+  }
+
+  @SuppressWarnings("unchecked") // The request's type determines its reply's.
+  private <R> CompletableFuture<R> deliver(Address to, Request<R> request, Duration timeout) {
     Host host = hostAt(to);
     if (host.killed) {
-      refusedCalls++;
       return loop.sleep(Duration.ofMillis(1))
           .thenCompose(
               _ -> CompletableFuture.failedFuture(new CallFailure(CallFailure.Kind.REFUSED, to)));
@@ -259,7 +274,9 @@ final class PaperFleet implements Network {
       columnsSent +=
           orders.specs().stream().mapToLong(spec -> spec.schema().columns().size()).sum();
     }
-    probes += request instanceof Probe ? 1 : 0;
+    if (request instanceof DeputyRequest.WatchCell orders && !diskAnswersNothing(host)) {
+      return (CompletableFuture<R>) watch(host, orders, timeout);
+    }
     return loop.sleep(Duration.ofMillis(request instanceof Probe probe ? probe.holdMillis() : 1))
         .thenCompose(_ ->
             answersNothing(to)
@@ -270,6 +287,46 @@ final class PaperFleet implements Network {
                         CompletableFuture.failedFuture(
                             new CallFailure(CallFailure.Kind.TIMED_OUT, to)))
                 : completedFuture((R) answer(host, to, request)));
+  }
+
+  private static boolean diskAnswersNothing(Host host) {
+    return host.silent || host.diskIsSilent;
+  }
+
+  /** A real deputy watches. Its other jobs are left to the leader. */
+  private CompletableFuture<?> watch(Host host, DeputyRequest.WatchCell orders, Duration timeout) {
+    if (host.deputy == null) {
+      Network own =
+          new Network() {
+            @Override
+            public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration limit) {
+              return host.killed || diskAnswersNothing(host)
+                  ? new CompletableFuture<>()
+                  : deliver(to, request, limit);
+            }
+
+            @Override
+            public Stamp stamp() {
+              return new Stamp();
+            }
+
+            @Override
+            public void serve(Handler handler) {}
+          };
+      host.deputy = new Deputy(loop, own, new CoordinatorClient(loop, own, List.of()));
+    }
+    Address address = identity(Role.DISK, host).address();
+    return host.deputy
+        .handle(orders)
+        .thenCompose(report ->
+            host.killed
+                ? CompletableFuture.failedFuture(new CallFailure(CallFailure.Kind.LOST, address))
+                : diskAnswersNothing(host)
+                    ? loop.sleep(timeout)
+                        .thenCompose(_ ->
+                            CompletableFuture.failedFuture(
+                                new CallFailure(CallFailure.Kind.TIMED_OUT, address)))
+                    : completedFuture(report));
   }
 
   @Override

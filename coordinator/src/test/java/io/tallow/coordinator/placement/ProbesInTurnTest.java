@@ -2,26 +2,45 @@ package io.tallow.coordinator.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.version.Feature;
+import io.tallow.model.version.VersionRange;
+import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** In a large cluster a host's nodes answer in turn, and silence is still found in time. */
+/** The leader of a large cluster sends few probes, and silence is still found in time. */
+@ParameterizedClass(name = "at version {0}")
+@ValueSource(ints = {5, 6})
 class ProbesInTurnTest {
   private static final int HOSTS = 510;
   private static final int FAULTS = 8;
 
-  private final PaperFleet fleet = new PaperFleet(1, HOSTS, _ -> null);
+  private final boolean hasDeputies;
+  private final PaperFleet fleet;
+
+  ProbesInTurnTest(int version) {
+    hasDeputies = Feature.DEPUTIES.isOn(version);
+    fleet = new PaperFleet(new World(1), HOSTS, _ -> null, new VersionRange(5, version));
+  }
 
   @Test
-  void theLeaderHearsEachHostFourTimesASecond() {
+  void theLeaderHearsEachHostOrDeputyAFewTimesASecond() {
     // A new lease without regions would be spared.
     fleet.addTenants(2);
     long before = fleet.probes;
     fleet.run(3);
-    assertThat((fleet.probes - before) / 3.0 / HOSTS).isBetween(3.5, 5.0);
+    double rate = (fleet.probes - before) / 3.0;
+    if (hasDeputies) {
+      // Among so many nodes, a report is held for 204 ms.
+      assertThat(rate / fleet.state().sites().countCells()).isBetween(4.5, 5.5);
+    } else {
+      assertThat(rate / HOSTS).isBetween(3.5, 5.0);
+    }
 
     assertThat(longestUntilRevoked(0, fleet::silence)).isLessThan(Duration.ofMillis(850));
     assertThat(longestUntilRevoked(100, fleet::silenceStorage)).isLessThan(Duration.ofMillis(1100));

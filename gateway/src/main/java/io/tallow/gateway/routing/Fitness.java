@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 final class Fitness {
   private static final Logger LOG = LoggerFactory.getLogger(Fitness.class);
   private static final Duration PERIOD = Duration.ofMillis(250);
-  private static final long UNPROBED_NANOS = Duration.ofMillis(750).toNanos();
+  private static final int USUAL_HOLD_MILLIS = 250;
+  private static final int OVERDUE_MILLIS = 500;
 
   /** Long enough to find a way around a cut. */
   private static final Duration PING_LIMIT = Duration.ofSeconds(1);
@@ -44,6 +45,7 @@ final class Fitness {
   private final NodeIdentity self;
   private final CatalogMirror mirror;
   private long probedAt;
+  private int holdMillis = USUAL_HOLD_MILLIS;
   private boolean wasProbed;
   private Probe.Advice advice = Probe.Advice.NONE;
   private long newestEvidenceAt;
@@ -90,6 +92,7 @@ final class Fitness {
 
   void probed(Probe probe) {
     probedAt = loop.nanoTime();
+    holdMillis = Math.max(USUAL_HOLD_MILLIS, probe.holdMillis());
     wasProbed = true;
     advice = probe.advice();
     letsOneGo = advice.crowded();
@@ -123,7 +126,7 @@ final class Fitness {
   }
 
   boolean isProbed() {
-    return loop.nanoTime() - probedAt < UNPROBED_NANOS;
+    return loop.nanoTime() - probedAt < Duration.ofMillis(holdMillis + OVERDUE_MILLIS).toNanos();
   }
 
   /** A refusal counts as an answer: that node is gone for every other gateway too. */

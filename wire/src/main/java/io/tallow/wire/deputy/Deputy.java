@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Carries messages between the leader and many nodes, so that the leader's link sees one where it
- * would see dozens. It <em>gathers</em> its cell's requests, <em>feeds</em> the catalog's changes
- * to gateways, and <em>spreads</em> a table's marks and versions to its owners.
+ * would see dozens. It <em>watches</em> its cell, <em>gathers</em> its requests, <em>feeds</em> the
+ * catalog's changes to gateways, and <em>spreads</em> a table's marks and versions to its owners.
  *
  * <p>It decides nothing and stores nothing. To the safety rules it is a part of the network, which
  * may lose, delay or repeat a message. Whoever uses it goes the direct way when it fails or is
@@ -21,18 +21,21 @@ public final class Deputy {
 
   private final Gatherer unhurried;
   private final Gatherer prompt;
+  private final CellWatch cell;
   private final Feed feed;
   private final Spreader spreader;
 
   public Deputy(Loop loop, Network network, CoordinatorClient coordinator) {
     unhurried = new Gatherer(loop, coordinator, UNHURRIED_GAP);
     prompt = new Gatherer(loop, coordinator, Duration.ZERO);
+    cell = new CellWatch(loop, network);
     feed = new Feed(loop, coordinator);
     spreader = new Spreader(network);
   }
 
   public CompletableFuture<?> handle(DeputyRequest<?> request) {
     return switch (request) {
+      case DeputyRequest.WatchCell r -> cell.watch(r);
       case DeputyRequest.Forward r -> (r.unhurried() ? unhurried : prompt).add(r.request());
       case DeputyRequest.FollowCatalog r -> feed.follow(r.fetch());
       case DeputyRequest.Spread r -> spreader.spread(r);

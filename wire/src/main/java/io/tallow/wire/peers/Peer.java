@@ -315,6 +315,7 @@ final class Peer implements Destination {
     return switch (request) {
       case CoordinatorRequest.FetchCatalog fetch -> fetch.waitMillis();
       case CoordinatorRequest.Gathered _ -> CoordinatorRequest.Gathered.HOLD_MILLIS;
+      case DeputyRequest.WatchCell watch -> watch.probe().holdMillis();
       case DeputyRequest.FollowCatalog _ -> DeputyRequest.FollowCatalog.HOLD_MILLIS;
       case DeputyRequest.Forward r when r.unhurried() -> DeputyRequest.Forward.HOLD_MILLIS;
       default -> 0;

@@ -85,6 +85,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "No backup has succeeded for 26 hours"
+      - alert: ArchiveBehind
+        expr: max by (job) (tallow_archive_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive is {{ $value | humanizeDuration }} behind; system.archive says why"
+      - alert: ArchiveNotPruned
+        expr: max by (job) (tallow_archive_other_claims) + max by (job) (tallow_archive_failing) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive deletes nothing, since it fails or another history claims it; see system.archive"
       - alert: ClockInDoubt
         expr: abs(tallow_expiry_lag_seconds) > 3600
         for: 5m

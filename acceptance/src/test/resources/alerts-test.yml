@@ -65,6 +65,21 @@ tests:
           - {labels: '{job="west", alertname="BackupOld"}', value: 1}
           - {labels: '{job="west", alertname="BackupFailed"}', value: 1}
 
+  - name: the archive alerts when it stays behind or cannot prune, whichever leader reports it
+    interval: 30s
+    input_series:
+      - {series: 'tallow_archive_lag_seconds{job="east", instance="a"}', values: 5x140 5+30x8 stale}
+      - {series: 'tallow_archive_lag_seconds{job="east", instance="b"}', values: _x150 300+30x10}
+      - {series: 'tallow_archive_lag_seconds{job="west", instance="c"}', values: 5x148 70 5x10}
+      - {series: 'tallow_archive_other_claims{job="west", instance="c"}', values: 1x160}
+      - {series: 'tallow_archive_failing{job="west", instance="c"}', values: 0x160}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing", alertname=~"Archive.*"})
+        eval_time: 76m
+        exp_samples:
+          - {labels: '{job="east", alertname="ArchiveBehind"}', value: 1}
+          - {labels: '{job="west", alertname="ArchiveNotPruned"}', value: 1}
+
   - name: a clock is in doubt in either direction, but not after a short outage
     interval: 1m
     input_series:

@@ -3,6 +3,7 @@ package io.tallow.cli;
 import io.tallow.bench.BenchCommand;
 import io.tallow.bench.demo.DemoCommand;
 import io.tallow.check.scenario.CheckCommand;
+import io.tallow.cli.admin.ArchiveCommand;
 import io.tallow.cli.admin.BackupCommand;
 import io.tallow.cli.admin.BackupsCommand;
 import io.tallow.cli.admin.ClockCommand;
@@ -97,6 +98,7 @@ public final class Tallow {
         BackupCommand.class,
         BackupsCommand.class,
         RestoreCommand.class,
+        ArchiveCommand.class,
         ProceduresCommand.class,
         NodesCommand.class,
         ClockCommand.class,

@@ -1,6 +1,7 @@
 package io.tallow.disk;
 
 import io.tallow.wire.LogSpan;
+import io.tallow.wire.Segment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,4 +20,13 @@ public interface SharedLog {
 
   /** Some payloads, the entry of each, and the span that follows them, or null at the end. */
   record Page(List<byte[]> payloads, long[] entries, @Nullable LogSpan rest) {}
+
+  /**
+   * Returns the records of all regions, from {@code firstEntry} up to some later entry that is not
+   * past {@code endEntry}. It fails for entries that were trimmed, and skips withdrawn ones.
+   */
+  CompletableFuture<Entries> readAll(List<Segment> segments, long firstEntry, long endEntry);
+
+  /** Some records, the entry of each, and the entry that follows them. */
+  record Entries(List<LogRecord> records, long[] entries, long endEntry) {}
 }

@@ -8,6 +8,7 @@ import io.tallow.engine.object.CacheRoom;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.PageCache;
 import io.tallow.engine.object.RegionObjects;
+import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.Allotment;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
@@ -171,6 +172,15 @@ public final class ColumnarEngine implements Engine {
   @Override
   public long oldestTime(ObjectName manifest, byte[] contents) {
     return Manifest.decode(manifest, contents, RegionObjects.NONE, resources.cache()).minTime();
+  }
+
+  @Override
+  public Listed objectsOf(KeyRange range, ObjectName manifest, byte[] contents) {
+    Manifest own =
+        Manifest.decode(manifest, contents, RegionObjects.NONE, resources.cache()).within(range);
+    return new Listed(
+        own.allObjects().stream().map(StoredObject::name).toList(),
+        own.digest().stream().map(StoredObject::name).toList());
   }
 
   @Override

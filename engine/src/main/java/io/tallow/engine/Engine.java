@@ -45,6 +45,12 @@ public interface Engine {
   /** Gives the earliest time in the objects that a manifest lists, or {@code Long.MAX_VALUE}. */
   long oldestTime(ObjectName manifest, byte[] contents);
 
+  /** Gives the objects that a region would open with, apart from the manifest itself. */
+  Listed objectsOf(KeyRange range, ObjectName manifest, byte[] contents);
+
+  /** {@code dispensable} are those among {@code all} that only repeat rows, and may be lost. */
+  record Listed(List<ObjectName> all, List<ObjectName> dispensable) {}
+
   /**
    * Scans snapshots of one table into one result, in turns of about a millisecond. The first may
    * run on the calling thread. The future completes only once no turn is left, also after a

@@ -179,7 +179,7 @@ public final class StandInCoordinator {
       return listingGate.thenApply(_ -> new Reports.Procedures(List.of(), List.of(), List.of(), 0));
     }
     if (request instanceof AdminRequest.ListNodes) {
-      return completedFuture(new Reports.Nodes(List.of(), null, null, null));
+      return completedFuture(new Reports.Nodes(List.of(), null, null, null, null));
     }
     return completedFuture(Done.DONE);
   }

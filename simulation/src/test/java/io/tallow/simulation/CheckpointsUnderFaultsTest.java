@@ -2,6 +2,8 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.ArchiveRequest;
+import io.tallow.wire.Archived;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionCheckpoint;
 import io.tallow.wire.RegionRequest;
@@ -31,31 +33,39 @@ final class CheckpointsUnderFaultsTest {
     SUCCESSORS_LOGS_ARE_LEFT_OUT;
 
     Request<?> plantIn(Request<?> request) {
-      if (!(request instanceof RegionRequest.Rebuild rebuild)) {
-        return request;
-      }
-      RegionCheckpoint was = rebuild.region();
+      return switch (request) {
+        case RegionRequest.Rebuild was ->
+            new RegionRequest.Rebuild(
+                was.folder(), was.backupId(), was.filedUnder(), plantIn(was.region()));
+        case ArchiveRequest.RecoverRegion(var folder, var source, long regionId, var placement) ->
+            new ArchiveRequest.RecoverRegion(
+                folder,
+                new Archived.Region(
+                    plantIn(source.checkpoint()), source.listing(), source.pieces()),
+                regionId,
+                placement);
+        default -> request;
+      };
+    }
+
+    private RegionCheckpoint plantIn(RegionCheckpoint was) {
       List<LogSpan> logs =
           was.logs().stream()
               .filter(span -> this != LOGS_ARE_LEFT_OUT)
               .filter(span -> this != SUCCESSORS_LOGS_ARE_LEFT_OUT || span.epoch() <= was.epoch())
               .toList();
-      return new RegionRequest.Rebuild(
-          rebuild.folder(),
-          rebuild.backupId(),
-          rebuild.filedUnder(),
-          new RegionCheckpoint(
-              this == LOGS_ARE_NOT_CUT ? Long.MAX_VALUE : was.stamp(),
-              was.nowNanos(),
-              was.regionId(),
-              was.epoch(),
-              was.range(),
-              was.schema(),
-              was.placement(),
-              was.manifest(),
-              logs,
-              this == STAGES_ARE_ALWAYS_DISCARDED ? 0 : was.correction(),
-              this == BLOCKS_ROWS_ARE_NOT_STORED_AGAIN ? null : was.blockRows()));
+      return new RegionCheckpoint(
+          this == LOGS_ARE_NOT_CUT ? Long.MAX_VALUE : was.stamp(),
+          was.nowNanos(),
+          was.regionId(),
+          was.epoch(),
+          was.range(),
+          was.schema(),
+          was.placement(),
+          was.manifest(),
+          logs,
+          this == STAGES_ARE_ALWAYS_DISCARDED ? 0 : was.correction(),
+          this == BLOCKS_ROWS_ARE_NOT_STORED_AGAIN ? null : was.blockRows());
     }
   }
 

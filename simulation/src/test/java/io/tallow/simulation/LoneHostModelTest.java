@@ -2,6 +2,8 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.Operation;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -11,16 +13,21 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Mixes outages and wrong clocks with changes of TTL, corrections, views and undone truncations.
  * The table must equal a model in which only a confirmed, right clock lets days pass (S24).
  */
 final class LoneHostModelTest {
+  @TempDir Path folders;
+
   @Test
   void rowsExpireByTheStoredTimeAlone() {
     assertThat(
-            SimulationTest.failuresOf(SimulationTest.seeds("1-24"), seed -> new Run(seed).check()))
+            SimulationTest.failuresOf(
+                SimulationTest.seeds("1-24"),
+                seed -> new Run(seed).check(folders.resolve("seed" + seed))))
         .isEmpty();
   }
 
@@ -49,7 +56,8 @@ final class LoneHostModelTest {
       start = Instant.EPOCH.plusNanos(stage.world.wallNanos());
     }
 
-    String check() {
+    String check(Path folder) {
+      var archive = StageArchive.start(stage, folder);
       run(tableWithTtl(ttlDays + " days"));
       write(-25, 0);
       for (int step = 0; step < STEPS; step++) {
@@ -61,6 +69,13 @@ final class LoneHostModelTest {
           buckets.addAll(live);
           assertThat(daysIn("v")).as("the view after %s", steps).isEqualTo(List.copyOf(buckets));
         }
+      }
+      archive.awaitRound();
+      archive.restore("copy", DATABASE, archive.latest(), Operation.Restore.Ttl.KEEP);
+      for (String table : onlyInView == null ? List.of("t") : List.of("t", "v")) {
+        assertThat(daysIn("copy." + table))
+            .as("the archive after %s", steps)
+            .isEqualTo(daysIn(table));
       }
       return steps.toString();
     }

@@ -121,6 +121,10 @@ final class SampleDatabase {
     this.name = name;
   }
 
+  String name() {
+    return name;
+  }
+
   /** The database that a restore of this one has made. */
   SampleDatabase restoredAs(String copy) {
     return new SampleDatabase(this, copy);

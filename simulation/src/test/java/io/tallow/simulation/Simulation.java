@@ -46,6 +46,7 @@ final class Simulation {
   private final LookAlikes lookAlikes;
   final List<SqlTenant> tenants = new ArrayList<>();
   private final long seed;
+  private Runnable commitWatcher = () -> {};
   private boolean loaded = true;
   private int acknowledgedWrites;
   private int checkedAnswers;
@@ -74,6 +75,7 @@ final class Simulation {
       catalog.apply(cluster.committedSince(catalog.index()));
       catalog.noteProcedures(cluster.committed());
       faults.afterCommit();
+      commitWatcher.run();
     });
     this.seed = seed;
     lookAlikes = new LookAlikes(world, cluster, consensus, violations);
@@ -103,6 +105,10 @@ final class Simulation {
           replyChecks.answered(node, request, reply, failure);
           observer.answered(node, request, reply, failure);
         });
+  }
+
+  void afterEachCommit(Runnable watcher) {
+    commitWatcher = watcher;
   }
 
   Summary run() {

@@ -7,6 +7,7 @@ import io.tallow.model.version.Feature;
 import io.tallow.storage.region.Change;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.Request;
+import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -95,6 +96,11 @@ final class StampChecks {
       @Override
       public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
         return log.read(regionId, span, bytes);
+      }
+
+      @Override
+      public CompletableFuture<Entries> readAll(List<Segment> segments, long first, long end) {
+        return log.readAll(segments, first, end);
       }
     };
   }

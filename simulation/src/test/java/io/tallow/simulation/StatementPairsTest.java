@@ -8,8 +8,10 @@ import io.tallow.model.version.VersionRange;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Stops one statement at each of its steps, and runs another meanwhile. The two must end as some
@@ -36,11 +39,14 @@ final class StatementPairsTest {
   private static final Pattern CONFLICT =
       Pattern.compile("could not serialize|changed while the view was being made");
 
+  @TempDir Path folders;
+
   @Test
   void aPairEndsAsSomeSerialOrderWould() {
     assertThat(
             SimulationTest.failuresOf(
-                SimulationTest.seeds("1-106"), seed -> new Pair(seed, true).check()))
+                SimulationTest.seeds("1-106"),
+                seed -> new Pair(seed, true).check(folders.resolve("seed" + seed))))
         .isEmpty();
   }
 
@@ -48,7 +54,7 @@ final class StatementPairsTest {
   void soDoesAPairBeforeTheNewestVersionIsOn() {
     assertThat(
             SimulationTest.failuresOf(
-                SimulationTest.seeds("107-159"), seed -> new Pair(seed, false).check()))
+                SimulationTest.seeds("107-159"), seed -> new Pair(seed, false).check(null)))
         .isEmpty();
   }
 
@@ -114,6 +120,7 @@ final class StatementPairsTest {
     private final List<Outcome> serial = new ArrayList<>();
     private final List<Outcome> alone = new ArrayList<>();
     private int databases;
+    private StageArchive archive;
 
     Pair(long seed, boolean isAtNewestVersion) {
 
@@ -156,7 +163,8 @@ final class StatementPairsTest {
       return database;
     }
 
-    int check() {
+    /** With a folder, the last race is also archived and restored. */
+    int check(Path folder) {
       SampleDatabase trial = newDatabase();
       var earlier = new HashSet<>(stage.ledger().results());
       long start = stage.world.nanoTime();
@@ -182,6 +190,9 @@ final class StatementPairsTest {
         race("at " + step, send -> stopAt(step, send));
       }
       for (int i = 0; i < PAUSES; i++) {
+        if (folder != null && i == PAUSES - 1) {
+          archive = StageArchive.start(stage, folder);
+        }
         Duration after =
             Duration.ofNanos((long) (nanos * (i + stage.world.random().nextDouble()) / PAUSES));
         race("with its gateway paused after " + after, send -> pauseAfter(after, send));
@@ -278,6 +289,14 @@ final class StatementPairsTest {
       var outcome =
           new Outcome(
               replies.stream().sorted().toList(), contents, database.contents(first.client()));
+      if (archive != null && !outcome.afterExpiry().isEmpty()) {
+        archive.restore("copy", database.name(), archive.moment(), Operation.Restore.Ttl.KEEP);
+        SampleDatabase copy = database.restoredAs("copy");
+        assertThat(copy.contents(first.client()))
+            .as("the archive of %s", senders)
+            .isEqualTo(outcome.afterExpiry());
+        drop(copy);
+      }
       drop(database);
       return outcome;
     }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.Archived;
 import io.tallow.wire.Operation;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +52,7 @@ final class WritePathsTest {
   private static final class Run {
     private static final String DATABASE = "south";
     private static final int STEPS = 25;
+    private static final String ALL_ROWS = "SELECT * FROM t ORDER BY k, time";
 
     private final Stage stage;
     private final TextClient client;
@@ -107,10 +109,25 @@ final class WritePathsTest {
         run(
             "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('hour', time) AS time, k, max(a) AS a, max(b) AS b, max(c) AS c FROM t GROUP BY 1, 2");
       }
+      var archive =
+          StageArchive.start(stage, backup.resolveSibling(backup.getFileName() + "-archive"));
+      Archived.Wish moment = null;
+      List<List<Object>> rowsThen = null;
       for (int i = 0; i < STEPS; i++) {
         step();
         compare(DATABASE);
+        if (i == STEPS / 2) {
+          rowsThen = client.decide(DATABASE, ALL_ROWS).rows().rows();
+          moment = archive.moment();
+        }
       }
+      archive.awaitRound();
+      archive.restore("latest", DATABASE, archive.latest(), null);
+      compare("latest");
+      archive.restore("earlier", DATABASE, moment, null);
+      assertThat(client.decide("earlier", ALL_ROWS).rows().rows())
+          .as("%s", sent)
+          .isEqualTo(rowsThen);
       assertThat(stage.run(new Operation.Backup(DATABASE, backup.toString())).failure()).isNull();
       assertThat(stage.run(new Operation.Restore("copy", backup.toString(), null)).failure())
           .as("%s", sent)

@@ -15,6 +15,7 @@ import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.storage.upkeep.Purges;
 import io.tallow.storage.write.ChangeLog;
 import io.tallow.storage.write.Writes;
+import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.CoordinatorRequest.Lease;
 import io.tallow.wire.Done;
 import io.tallow.wire.Metric;
@@ -112,6 +113,7 @@ final class LeaseWork {
       case StorageRequest.Purge purge -> new Purges(regions, housekeeper).purge(purge);
       case StorageRequest.Brief brief -> inheritances.brief(brief);
       case RegionRequest<?> work -> procedureWork.handle(work);
+      case ArchiveRequest<?> work -> procedureWork.handle(work);
       case StorageRequest.FindSuccessor find ->
           CompletableFuture.completedFuture(handovers.find(find));
       case StorageRequest.TakeOver orders -> {

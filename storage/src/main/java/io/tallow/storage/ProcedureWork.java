@@ -11,6 +11,7 @@ import io.tallow.storage.upkeep.Briefer;
 import io.tallow.storage.upkeep.Corrector;
 import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.storage.upkeep.Rewriter;
+import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionRequest;
@@ -89,6 +90,10 @@ final class ProcedureWork {
       case RegionRequest.SearchBackup search -> copies.search(search);
       case RegionRequest.Import copy -> copies.importObject(copy);
     };
+  }
+
+  CompletableFuture<?> handle(ArchiveRequest<?> request) {
+    return copies.handle(request);
   }
 
   private RegionRequest.RollupReport rollupsOf(List<StorageRequest.Target> targets) {

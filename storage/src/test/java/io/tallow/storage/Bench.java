@@ -245,6 +245,11 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Entries> readAll(List<Segment> segments, long first, long end) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
     return CompletableFuture.completedFuture(new Page(List.of(), new long[0], null));
   }

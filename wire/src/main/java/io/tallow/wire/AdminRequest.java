@@ -58,6 +58,10 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
 
   record ListBackups(String folder) implements AdminRequest<Reports.Backups> {}
 
+  @Since(6)
+  record FindCheckpoint(String folder, Archived.Wish wish)
+      implements AdminRequest<Archived.Found> {}
+
   /**
    * Sets a lone host's time to its clock, if that still reads about this. It is sent only to a
    * leader that has reported a {@link Reports.Clock}, so it needs no new cluster version.

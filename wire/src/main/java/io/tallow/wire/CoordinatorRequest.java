@@ -430,4 +430,18 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
       this(disk, leases, regionIds, null, null);
     }
   }
+
+  /**
+   * Makes a round the next of its history, unless another has become that (S27).
+   *
+   * @param highestStamp among the log records that its checkpoints may be cut at
+   */
+  @Since(6)
+  record CommitRound(ArchiveState.Head round, long highestStamp)
+      implements CoordinatorRequest<Done> {}
+
+  /** Gives up a history's earlier rounds, unless a restore is reading one. */
+  @Since(6)
+  record RaiseFloor(String ownHistory, ArchiveState.Floor floor)
+      implements CoordinatorRequest<Permit> {}
 }

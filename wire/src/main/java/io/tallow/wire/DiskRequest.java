@@ -266,15 +266,18 @@ public sealed interface DiskRequest<R> extends Request<R> {
   record PactRecord(boolean isVoid) {}
 
   /**
-   * Asks the node to put off deleting objects for a while, since a checkpoint is being copied. It
-   * replaces any earlier pin.
-   *
-   * @param latest changes with each checkpoint, or is 0 if there is none
-   * @param withLogs whether to put off trimming logs too
+   * Asks the node to put off the deletions that it is told of at a stamp or later, since
+   * checkpoints from that one on are yet to be copied. It replaces the holder's earlier pin.
    */
   @Since(6)
-  record Pin(long latest, boolean withLogs) implements DiskRequest<Done> {
-    public static final Pin NONE = new Pin(0, false);
+  record Pin(Holder holder, long logsFrom, long objectsFrom) implements DiskRequest<Done> {
+    public static final long NOTHING = Long.MAX_VALUE;
     public static final Duration LASTS = Duration.ofSeconds(30);
+
+    @Since(6)
+    public enum Holder {
+      BACKUPS,
+      ARCHIVE
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.tallow.wire;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,18 +39,39 @@ public sealed interface Operation {
    * Makes all databases and tokens of a backup. The names are those in it, so that they can be
    * locked.
    */
-  record RestoreAll(List<String> databases, String folder, int number, Restore.@Nullable Ttl ttl)
-      implements Operation {}
+  record RestoreAll(
+      List<String> databases,
+      String folder,
+      int number,
+      Restore.@Nullable Ttl ttl,
+      @Since(6) Archived.@Nullable Point point)
+      implements Operation {
+    public RestoreAll(
+        List<String> databases, String folder, int number, Restore.@Nullable Ttl ttl) {
+      this(databases, folder, number, ttl, null);
+    }
+  }
 
   /**
    * Makes a new database from such a folder. Without {@code ttl}, it fails if rows would expire.
    *
    * @param number which of the folder's backups, or 0 for the latest
    * @param source the database's name in a backup of the whole cluster, if it differs
+   * @param wish which checkpoint of an archive, or null for the latest
    */
   record Restore(
-      String database, String folder, @Nullable Ttl ttl, int number, @Nullable String source)
+      String database,
+      String folder,
+      @Nullable Ttl ttl,
+      int number,
+      @Nullable String source,
+      @Since(6) Archived.@Nullable Wish wish)
       implements Operation {
+    public Restore(
+        String database, String folder, @Nullable Ttl ttl, int number, @Nullable String source) {
+      this(database, folder, ttl, number, source, null);
+    }
+
     public Restore(String database, String folder, @Nullable Ttl ttl) {
       this(database, folder, ttl, 0, null);
     }
@@ -62,6 +84,17 @@ public sealed interface Operation {
       KEEP
     }
   }
+
+  /** Begins to archive the whole cluster, or changes for how long checkpoints are kept. */
+  @Since(6)
+  record StartArchive(String folder, long keepMillis) implements Operation {}
+
+  @Since(6)
+  record StopArchive() implements Operation {}
+
+  /** Removes a history's claim, so that the cluster which archives to that folder may prune it. */
+  @Since(6)
+  record ForgetHistory(String folder, String history) implements Operation {}
 
   /** Forgets a node that is down for good, once nothing depends on it. */
   record RemoveNode(String node) implements Operation {}

@@ -20,8 +20,28 @@ public final class Reports {
       List<Node> nodes,
       @Since(value = 3, hint = true) @Nullable List<String> rackRisks,
       @Since(value = 5, hint = true) @Nullable List<String> secondFailureRisks,
-      @Since(value = 6, hint = true) @Nullable Clock clock)
+      @Since(value = 6, hint = true) @Nullable Clock clock,
+      @Since(value = 6, hint = true) @Nullable Archive archive)
       implements SharedReply {}
+
+  /**
+   * The cluster's archive, while it runs.
+   *
+   * @param fromMillis the oldest checkpoint of its history, or 0 while it has none
+   * @param lagMillis the age of the latest, or else of the archive
+   * @param otherClaims nothing is pruned while there are any
+   */
+  @Since(value = 6, hint = true)
+  public record Archive(
+      String folder,
+      String history,
+      long keepMillis,
+      long fromMillis,
+      long toMillis,
+      long lagMillis,
+      List<String> otherClaims,
+      String activity,
+      @Nullable String error) {}
 
   /**
    * The cluster's time, by which rows expire, beside what the hosts' clocks say.
@@ -222,8 +242,16 @@ public final class Reports {
       int regions,
       @Since(value = 3, hint = true) @Nullable Long bytes) {}
 
-  /** The oldest first. */
-  public record Backups(List<Backup> backups) {}
+  /** The oldest first. A folder holds either backups or an archive's histories. */
+  public record Backups(
+      List<Backup> backups, @Since(value = 6, hint = true) @Nullable List<History> histories) {}
+
+  /** One cluster's rounds. Between two of its stretches lies a gap without checkpoints. */
+  @Since(value = 6, hint = true)
+  public record History(String id, boolean claimed, List<Stretch> stretches) {}
+
+  @Since(value = 6, hint = true)
+  public record Stretch(long fromMillis, long toMillis) {}
 
   /** A complete backup. One of 0.1.0 has the time 0. */
   public record Backup(

@@ -9,7 +9,8 @@ public sealed interface Request<R>
         StorageRequest,
         DiskRequest,
         RaftRequest,
-        GatewayRequest {
+        GatewayRequest,
+        ArchivistRequest {
   /**
    * Says whether this carries or fetches megabytes. It then travels on a connection of its own, so
    * that log appends and probes to the same node never queue behind it.

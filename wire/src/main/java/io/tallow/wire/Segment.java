@@ -2,6 +2,7 @@ package io.tallow.wire;
 
 import io.tallow.model.version.Since;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A run of consecutive entries of one lease's log. A lease's entries count up from 0.
@@ -38,6 +39,17 @@ public record Segment(
 
   public static Segment ofWithdrawn(long id, long lease, long firstEntry, long endEntry) {
     return new Segment(id, lease, firstEntry, endEntry, List.of(), 0, true);
+  }
+
+  /**
+   * A log's present segments, after those earlier ones that it has forgotten since. The present
+   * ones say which entries were withdrawn, and of the others only the closed ones are known.
+   */
+  public static List<Segment> joined(List<Segment> earlier, List<Segment> present) {
+    long known = present.isEmpty() ? 0 : present.getFirst().firstEntry();
+    return Stream.concat(
+            earlier.stream().filter(each -> each.endEntry() <= known), present.stream())
+        .toList();
   }
 
   /** The syncs that acknowledge an entry (S10). */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Requests to a storage node. */
 public sealed interface StorageRequest<R> extends Request<R> {
   /** Lets the requests that procedures make be declared in a file of their own. */
-  sealed interface ForProcedure<R> extends StorageRequest<R> permits RegionRequest {}
+  sealed interface ForProcedure<R> extends StorageRequest<R>
+      permits RegionRequest, ArchiveRequest {}
 
   /**
    * Tells a lease what its regions should be (S2). Regions that are not named stay as they are. The

@@ -1,51 +1,40 @@
 package io.tallow.acceptance.coordinator;
 
+import static io.tallow.acceptance.coordinator.Minio.SECRET;
+import static io.tallow.acceptance.coordinator.Minio.tallow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallow.acceptance.Relay;
-import io.tallow.bench.load.ServerProcess;
 import io.tallow.bench.load.SingleServer;
 import io.tallow.client.Json;
 import io.tallow.client.Pause;
-import io.tallow.client.Ports;
-import io.tallow.client.Programs;
-import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Backups to a real MinIO, from one server to another. */
 class S3BackupTest {
-  private static final String KEY = "archivist";
-  private static final String SECRET = "not-a-real-secret";
 
   private static final Duration LIMIT = Duration.ofSeconds(60);
 
   @TempDir static Path folder;
   private static String endpoint;
-  private static ServerProcess minio;
+  private static Minio minio;
   private static S3Client s3;
   private static Relay link;
   private static SingleServer source;
@@ -53,47 +42,12 @@ class S3BackupTest {
 
   @BeforeAll
   static void startMinio() throws IOException {
-    assumeTrue(
-        Stream.of(System.getenv("PATH").split(":", -1))
-            .anyMatch(bin -> Files.isExecutable(Path.of(bin, "minio"))),
-        "minio is missing: install conda-forge's minio-server");
-    String address = "127.0.0.1:" + Ports.freeRange(1);
-    endpoint = "http://" + address;
-    var program =
-        new ProcessBuilder(
-            "minio",
-            "server",
-            "--address=" + address,
-            "--certs-dir=" + folder.resolve("certs"),
-            folder.resolve("s3").toString());
-    program
-        .environment()
-        .putAll(
-            Map.of(
-                "MINIO_ROOT_USER",
-                KEY,
-                "MINIO_ROOT_PASSWORD",
-                SECRET,
-                "MINIO_UPDATE",
-                "off",
-                "MINIO_BROWSER",
-                "off"));
-    var health = new TallowClient(URI.create(endpoint));
-    minio =
-        new ServerProcess(program, folder.resolve("minio.log"))
-            .await(() -> health.get("/minio/health/cluster").status() == 200);
-    s3 =
-        S3Client.builder()
-            .endpointOverride(URI.create(endpoint))
-            .forcePathStyle(true)
-            .region(Region.US_EAST_1)
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .credentialsProvider(() -> AwsBasicCredentials.create(KEY, SECRET))
-            .build();
-    s3.createBucket(request -> request.bucket("archive"));
+    minio = new Minio(folder);
+    endpoint = minio.endpoint;
+    s3 = minio.s3;
     link = new Relay(URI.create(endpoint));
-    source = start("source", link.url(), SECRET);
-    target = start("target", link.url(), SECRET);
+    source = minio.start("source", link.url(), SECRET);
+    target = minio.start("target", link.url(), SECRET);
     source.client().execute(null, "CREATE DATABASE north");
   }
 
@@ -194,13 +148,13 @@ class S3BackupTest {
   @Test
   void aWrongKeyOrAddressIsNamed() throws IOException {
     expectRefusal(
-        start("keyless", endpoint, ""), "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
-    expectRefusal(start("guessing", endpoint, "wrong"), "403");
+        minio.start("keyless", endpoint, ""), "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+    expectRefusal(minio.start("guessing", endpoint, "wrong"), "403");
     // A server of this test that hangs up on every caller.
     try (var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       Thread.startVirtualThread(() -> hangUp(listener));
       String deaf = "http://127.0.0.1:" + listener.getLocalPort();
-      expectRefusal(start("lost", deaf, SECRET), deaf + " cannot be used");
+      expectRefusal(minio.start("lost", deaf, SECRET), deaf + " cannot be used");
     }
   }
 
@@ -346,25 +300,5 @@ class S3BackupTest {
       assertThatThrownBy(() -> tallow(server, "restore", "--all", "s3://archive/refused"))
           .hasMessageContaining(reason);
     }
-  }
-
-  private static SingleServer start(String name, String address, String secret) throws IOException {
-    List<String> environment =
-        List.of(
-            "env",
-            "AWS_ENDPOINT_URL_S3=" + address,
-            "AWS_ACCESS_KEY_ID=" + KEY,
-            "AWS_SECRET_ACCESS_KEY=" + secret,
-            "AWS_SESSION_TOKEN=",
-            "AWS_SHARED_CREDENTIALS_FILE=" + folder.resolve("none"),
-            "AWS_CONFIG_FILE=" + folder.resolve("none"));
-    return SingleServer.start(Files.createDirectory(folder.resolve(name)), environment, "");
-  }
-
-  private static String tallow(SingleServer server, String... arguments) throws IOException {
-    return Programs.run(
-        Programs.tallow(
-            Stream.concat(Stream.of(arguments), Stream.of("--url=" + server.client().url()))
-                .toList()));
   }
 }

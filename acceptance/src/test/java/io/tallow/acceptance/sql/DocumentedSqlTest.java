@@ -48,6 +48,7 @@ class DocumentedSqlTest {
   @ValueSource(
       strings = {
         "migrations.md",
+        "archive.md",
         "locks.md",
         "clients.md",
         "collectors.md",

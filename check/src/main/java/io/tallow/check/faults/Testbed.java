@@ -136,6 +136,17 @@ public final class Testbed implements AutoCloseable {
     return copies;
   }
 
+  /** Starts a new, empty cluster of the same shape at other addresses. */
+  public List<Node> startASecondSite() throws IOException {
+    List<Node> site = new ArrayList<>();
+    nodes.forEach(node -> site.add(new Node(node.name(), node.role(), node.host(), nextSlot++)));
+    List<Node> group = site.stream().filter(node -> node.role() == Role.COORDINATOR).toList();
+    for (Node node : site) {
+      launch(node, "second-site-" + node.name(), group);
+    }
+    return site;
+  }
+
   /**
    * Starts destroyed voters on empty folders at new addresses. Only the nodes of its own host are
    * told each one's new address.

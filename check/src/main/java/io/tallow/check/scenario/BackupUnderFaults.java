@@ -44,7 +44,7 @@ final class BackupUnderFaults extends Scenario {
     order(run, "backup", "?db=" + run.workload().database() + folder, withFaults);
     long end = RunClock.now();
     order(run, "restore", "?db=" + copy + folder, withFaults);
-    run.workload().readCopy(copy, start, end);
+    run.workload().readCopy(run.gateways(), copy, start, end);
     run.gateways().execute(null, "DROP DATABASE " + copy);
     run.say("the " + copy + " backup is restored and read");
   }

@@ -33,6 +33,7 @@ import picocli.CommandLine.Command;
       Repair.class,
       BackupUnderFaults.class,
       CopiedBackups.class,
+      LostSite.class,
       Soak.class,
       Overload.class,
       Hostile.class,

@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 /** Makes a database from a backup. */
 @Command(
     name = "restore",
-    description = "Make a new database, or all that a backup holds.",
+    description = "Make a new database, or all that a backup or an archive holds.",
     footerHeading = "%nExample:%n",
     footer = "  tallow restore --db north /mnt/backups/north-2027-01-05")
 public final class RestoreCommand implements Callable<Integer> {
@@ -47,6 +47,26 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "The database's name in a backup of the whole cluster. Default: that of --db.")
   @Nullable String source;
 
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description =
+          "Which moment of an archive, such as 2027-01-09T10:00:00Z. Default: the latest.")
+  @Nullable String at;
+
+  @Option(
+      names = "--before",
+      paramLabel = "PROCEDURE_ID",
+      description =
+          "The moment of an archive just before a statement in system.changes took effect.")
+  @Nullable Long before;
+
+  @Option(
+      names = "--history",
+      paramLabel = "ID",
+      description = "Which of an archive's histories, if several could be meant.")
+  @Nullable String history;
+
   @Mixin AdminApi api = new AdminApi();
 
   @Override
@@ -62,6 +82,12 @@ public final class RestoreCommand implements Callable<Integer> {
         number,
         "from",
         source,
+        "at",
+        at,
+        "before",
+        before,
+        "history",
+        history,
         "folder",
         folder,
         "ttl",

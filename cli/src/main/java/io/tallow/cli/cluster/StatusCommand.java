@@ -44,6 +44,9 @@ final class StatusCommand implements Callable<Integer> {
       if (all.clock() != null && all.clock().remark() != null) {
         remarks.add("Expiry: " + all.clock().remark());
       }
+      if (all.archive() != null) {
+        remarks.addAll(describe(all.archive()));
+      }
     } catch (IOException unreachable) {
       remarks.add("No leader: " + unreachable.getMessage());
     }
@@ -56,6 +59,24 @@ final class StatusCommand implements Callable<Integer> {
     remarks.forEach(output::remark);
     output.remark("HTTP: " + String.join(" ", layout.http()));
     return 0;
+  }
+
+  private static List<String> describe(Reports.Archive archive) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        archive.toMillis() == 0
+            ? "Archive: %s has no round of history %s yet; %s"
+                .formatted(archive.folder(), archive.history(), archive.activity())
+            : "Archive: %s is %d s behind".formatted(archive.folder(), archive.lagMillis() / 1000));
+    if (archive.error() != null) {
+      lines.add("Archive: " + archive.error());
+    }
+    for (String claim : archive.otherClaims()) {
+      lines.add(
+          "Archive: nothing is pruned while history %1$s claims it; if no cluster writes that, run tallow archive forget %1$s %2$s"
+              .formatted(claim, archive.folder()));
+    }
+    return lines;
   }
 
   private static List<String> shortages(

@@ -19,7 +19,7 @@ public final class Units {
 
   private Units() {}
 
-  /** Reads {@code 500ms}, {@code 2s}, {@code 15m} or {@code 1h}. */
+  /** Reads {@code 500ms}, {@code 2s}, {@code 15m}, {@code 1h} or {@code 14d}. */
   public static final class ToDuration implements ITypeConverter<Duration> {
     @Override
     public Duration convert(String text) {
@@ -32,7 +32,9 @@ public final class Units {
               "m",
               ChronoUnit.MINUTES,
               "h",
-              ChronoUnit.HOURS);
+              ChronoUnit.HOURS,
+              "d",
+              ChronoUnit.DAYS);
       return amount(text, units, Duration::of, "a time such as 500ms, 2s, 15m or 1h");
     }
   }

@@ -1,12 +1,15 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.archive.PointSearch;
 import io.tallow.coordinator.balance.Balancer;
+import io.tallow.coordinator.procedures.ArchiveCalls;
 import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
+import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Executor;
@@ -71,7 +74,9 @@ final class AdminRequests {
       case AdminRequest.ListProcedures r ->
           report(ProcedureListings.bounded(reporter.procedures(r)));
       case AdminRequest.ListDroppedTables r -> report(reporter.droppedTables(r.database()));
-      case AdminRequest.ListBackups r -> Backup.list(workspace.context(), r.folder());
+      case AdminRequest.ListBackups r -> listBackups(r.folder());
+      case AdminRequest.FindCheckpoint r ->
+          new ArchiveCalls(workspace.context()).describe(r.folder(), r.wish());
       case AdminRequest.ConfirmClock r -> report(workspace.clock().confirm(r.clockNanos()));
       case AdminRequest.ListFailovers _ -> report(reporter.failovers());
       case AdminRequest.StartOperation r -> start(r.operation(), r.idempotencyKey());
@@ -85,6 +90,15 @@ final class AdminRequests {
       case AdminRequest.ListChanges r -> report(new ChangeRecorder(workspace).list(r.databaseId()));
       case AdminRequest.ListSessionLocks r -> report(locks.list(r.databaseId()));
     };
+  }
+
+  private CompletableFuture<Reports.Backups> listBackups(String folder) {
+    var archive = new PointSearch(new ArchiveFolder(workspace.term().environment().loop(), folder));
+    return Backup.list(workspace.context(), folder)
+        .thenCompose(backups ->
+            backups.isEmpty()
+                ? archive.list().thenApply(histories -> new Reports.Backups(backups, histories))
+                : CompletableFuture.completedFuture(new Reports.Backups(backups, List.of())));
   }
 
   /** What was read from the working state is sent only once that state has committed. */

@@ -91,6 +91,24 @@ final class ClusterMetrics {
             (now - oldest) / 1000.0));
     metrics.addAll(failovers(reporter.failovers()));
     metrics.addAll(backups(workspace.ledger().results()));
+    Reports.Archive archive = report.archive();
+    if (archive != null) {
+      metrics.add(
+          Metric.of(
+              "tallow_archive_lag_seconds",
+              "Age of the latest checkpoint that the archive can restore",
+              archive.lagMillis() / 1000.0));
+      metrics.add(
+          Metric.of(
+              "tallow_archive_other_claims",
+              "Other histories that claim the archive, and so stop its pruning",
+              archive.otherClaims().size()));
+      metrics.add(
+          Metric.of(
+              "tallow_archive_failing",
+              "1 if the latest round or pruning failed",
+              archive.error() == null ? 0 : 1));
+    }
     return metrics;
   }
 

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -228,7 +229,8 @@ final class EntryWriter {
             batch.events,
             unconfirmedSince.getAsLong(),
             null,
-            time.get());
+            time.get(),
+            TimeUnit.NANOSECONDS.toMillis(term.environment().loop().wallNanos()));
     propose(batch);
   }
 

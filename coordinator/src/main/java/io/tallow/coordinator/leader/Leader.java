@@ -51,6 +51,7 @@ public final class Leader {
   private final StatementTries tries;
   private final StagedTableKeeper staged;
   private final LockManager locks;
+  private final ArchiveKeeper archive;
   private final Reporter reporter;
   private final PlacementKeeper placement;
   private final MoveBudget cures;
@@ -114,7 +115,8 @@ public final class Leader {
     schemas = new SchemaRequests(workspace, locks, tickets);
     tries = new StatementTries(workspace);
     staged = new StagedTableKeeper(workspace);
-    reporter = new Reporter(workspace, consensus);
+    archive = new ArchiveKeeper(workspace);
+    reporter = new Reporter(workspace, consensus, archive);
     placement = new PlacementKeeper(workspace, consensus);
     cures =
         new MoveBudget(
@@ -166,6 +168,7 @@ public final class Leader {
     tries.start();
     staged.start();
     locks.start();
+    archive.wake();
     new ChangeRecorder(workspace).start();
     if (workspace.config().autoBalance()) {
       balancer.start();
@@ -204,6 +207,7 @@ public final class Leader {
     // Owners hear first, so that a gateway finds a region where its new route says.
     if (started) {
       reconciler.sendOrders();
+      archive.wake();
     }
     feed.applied(entry);
     failovers.entryApplied();
@@ -272,6 +276,8 @@ public final class Leader {
       case CoordinatorRequest.Busy r -> membership.busy(r);
       case CoordinatorRequest.Gathered _ ->
           throw new IllegalStateException("the node takes gathered requests apart");
+      case CoordinatorRequest.CommitRound r -> archive.commit(r);
+      case CoordinatorRequest.RaiseFloor r -> archive.raise(r);
       case AdminRequest<?> r -> admin.handle(r);
     };
   }

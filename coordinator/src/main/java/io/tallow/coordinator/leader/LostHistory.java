@@ -2,6 +2,7 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Salvage;
+import io.tallow.coordinator.procedures.ChangeArchive;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
@@ -113,6 +114,7 @@ public final class LostHistory {
     workspace.change(
         new Change.HistorySkipped(
             Math.max(shown, Math.max(state.nextId(), state.index())) + MARGIN));
+    ChangeArchive.newHistory(workspace.context()).ifPresent(workspace::change);
     // These add hidden columns, which must not take the ids of lost ones.
     for (Table table :
         state.catalog().tables().stream().filter(t -> !t.schema().isView()).toList()) {

@@ -4,6 +4,7 @@ import io.tallow.coordinator.disks.ForceSeal;
 import io.tallow.coordinator.drain.Drain;
 import io.tallow.coordinator.drain.RemoveNode;
 import io.tallow.coordinator.procedures.Backup;
+import io.tallow.coordinator.procedures.ChangeArchive;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.procedures.Restore;
 import io.tallow.coordinator.procedures.SplitRegion;
@@ -23,6 +24,9 @@ final class Operations {
       case Operation.Drain o -> Drain.of(o.nodeOrHost());
       case Operation.Undrain o -> Drain.undo(o.nodeOrHost());
       case Operation.RemoveNode o -> RemoveNode.of(o.node());
+      case Operation.StartArchive o -> ChangeArchive.of(o);
+      case Operation.StopArchive _ -> ChangeArchive.stop();
+      case Operation.ForgetHistory o -> ChangeArchive.of(o);
       case Operation.Backup o -> Backup.of(o);
       case Operation.Restore o -> Restore.of(o);
       case Operation.RestoreAll o -> Restore.of(o);

@@ -3,6 +3,7 @@ package io.tallow.coordinator.leader;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.procedures.Backup;
+import io.tallow.coordinator.procedures.ChangeArchive;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -126,6 +127,7 @@ public final class Relocation {
             && nodes.removeIf(node -> callers.contains(node.identity()));
     if (!isOriginal) {
       setBackupsApart(workspace);
+      ChangeArchive.newHistory(workspace.context()).ifPresent(workspace::change);
     }
     // Disks go first, before a failover can fence them. Coordinators go last, so that a successor
     // does the rest if only some of this commits.

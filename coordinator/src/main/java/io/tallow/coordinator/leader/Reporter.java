@@ -45,12 +45,14 @@ import org.jspecify.annotations.Nullable;
 final class Reporter {
 
   private final Workspace workspace;
+  private final ArchiveKeeper archive;
   private final Consensus consensus;
   private final ClusterState state;
   private final Liveness liveness;
   private final Fitness fitness;
 
-  Reporter(Workspace workspace, Consensus consensus) {
+  Reporter(Workspace workspace, Consensus consensus, ArchiveKeeper archive) {
+    this.archive = archive;
     this.workspace = workspace;
     this.consensus = consensus;
     state = workspace.state();
@@ -64,12 +66,17 @@ final class Reporter {
         RackRisks.of(
             workspace.context().domains(), workspace.context().strays(), consensus.arbiterVotes()),
         SecondFailureRisks.of(workspace.context(), consensus.arbiterVotes()),
-        workspace.clock().report());
+        workspace.clock().report(),
+        archive.report());
   }
 
   Reports.Nodes gateways() {
     return new Reports.Nodes(
-        describe(state.nodes(Role.GATEWAY), Set.of()), null, null, workspace.clock().report());
+        describe(state.nodes(Role.GATEWAY), Set.of()),
+        null,
+        null,
+        workspace.clock().report(),
+        archive.report());
   }
 
   private List<Reports.Node> describe(Collection<Node> nodes, Set<String> soleHolders) {

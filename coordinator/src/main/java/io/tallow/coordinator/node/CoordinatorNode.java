@@ -1,6 +1,7 @@
 package io.tallow.coordinator.node;
 
 import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.archive.Archivist;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
 import io.tallow.coordinator.health.LastHandOver;
@@ -20,6 +21,7 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.time.HostClocks;
 import io.tallow.model.version.Feature;
 import io.tallow.wire.Address;
+import io.tallow.wire.ArchivistRequest;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.Codec;
@@ -65,6 +67,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final HostClocks clocks;
   private final Relocation relocation;
   private final FullStop fullStop;
+  private final Archivist archivist;
   private final LastHandOver lastHandOver = new LastHandOver();
   private final FaultySteps faultySteps = new FaultySteps();
   private Committed committed = new Committed();
@@ -102,6 +105,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
             this::warnPeers);
     var client = new CoordinatorClient(loop, environment.network(), config.coordinators());
     presence = new Presence(loop, client, this::state);
+    archivist = new Archivist(environment, client, () -> committed);
   }
 
   private CompletableFuture<?> warnPeers() {
@@ -223,7 +227,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     // The leader's two copies of the state thus share their schemas.
     Entry own = current == null ? null : current.proposed(bytes);
     Entry entry = own != null ? own : Codec.decode(bytes, Entry.class);
-    boolean isApplied = committed.apply(entry, current == null ? _ -> {} : current::touched);
+    boolean isApplied = archivist.apply(entry, bytes, current == null ? _ -> {} : current::touched);
     raiseStamp();
     if (current == null) {
       if (spare != null) {
@@ -312,6 +316,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     Committed.Snapshot decoded = Committed.Snapshot.decode(snapshot);
     spare = new SpareState(environment.loop(), decoded);
     committed = new Committed(decoded);
+    archivist.skippedEntries();
     raiseStamp();
     pages = new CatalogPages(environment.loop(), committed.history());
     committed.requireSpokenBy(config.versions());
@@ -349,6 +354,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
       return presence.answer(probe);
     }
 
+    if (request instanceof ArchivistRequest<?> work) {
+      return archivist.handle(work);
+    }
     if (request instanceof PeerRequest.Identify) {
       return presence.identify();
     }

@@ -97,7 +97,7 @@ public sealed interface Backup extends Task {
             && !Feature.CHECKPOINTS.isOn(clusterVersion));
   }
 
-  static CompletableFuture<Reports.Backups> list(Context context, String folder) {
+  static CompletableFuture<List<Reports.Backup>> list(Context context, String folder) {
     return new BackupIndex(context.environment(), folder).list();
   }
 

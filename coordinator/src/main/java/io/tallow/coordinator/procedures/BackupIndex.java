@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import static io.tallow.coordinator.procedures.Parallel.inTurn;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,15 +12,18 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.version.Since;
+import io.tallow.wire.ArchiveRequest;
+import io.tallow.wire.Archived;
 import io.tallow.wire.Codec;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Reports;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.Token;
 import io.tallow.wire.runtime.Environment;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -28,7 +32,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -92,14 +95,16 @@ record BackupIndex(BackupFolder folder) {
    * One region's copy, with the id that it is filed under.
    *
    * @param largestObject in bytes, or 0 if unknown. A restore then fits many small ones in memory.
+   * @param archived takes the place of the contents, for a region of an archive
    */
   record Part(
       long regionId,
       KeyRange range,
       RegionRequest.Exported contents,
-      @Since(value = 6, hint = true) int largestObject) {
+      @Since(value = 6, hint = true) int largestObject,
+      @Since(6) Archived.@Nullable Region archived) {
     static Part of(Region region, RegionRequest.Export request, RegionRequest.Exported contents) {
-      return new Part(request.filedUnder(), region.range(), contents, 0);
+      return new Part(request.filedUnder(), region.range(), contents, 0, null);
     }
 
     boolean overlaps(List<Part> others) {
@@ -131,6 +136,22 @@ record BackupIndex(BackupFolder folder) {
 
   /** {@code member} is the place of its database in the header. */
   record TableCopy(TableSchema schema, List<Part> parts, int member) {
+    StorageRequest<RegionRequest.Oldest> findingOldest(String folder) {
+      return archived().isEmpty()
+          ? new RegionRequest.FindOldest(folder, sources())
+          : new ArchiveRequest.FindOldestArchived(folder, archived());
+    }
+
+    StorageRequest<RegionRequest.Searched> searching(String folder, ScanPlan plan) {
+      return archived().isEmpty()
+          ? new RegionRequest.SearchBackup(folder, sources(), plan)
+          : new ArchiveRequest.SearchArchived(folder, archived(), plan);
+    }
+
+    private List<Archived.Region> archived() {
+      return parts.stream().flatMap(part -> Stream.ofNullable(part.archived())).toList();
+    }
+
     /** The regions that hold rows. */
     List<RegionRequest.Source> sources() {
       List<RegionRequest.Source> sources = new ArrayList<>();
@@ -439,13 +460,12 @@ record BackupIndex(BackupFolder folder) {
         });
   }
 
-  CompletableFuture<Reports.Backups> list() {
+  CompletableFuture<List<Reports.Backup>> list() {
     return headersAfter(0)
         .thenApply(headers ->
-            new Reports.Backups(
-                headers.entrySet().stream()
-                    .map(each -> report(each.getKey(), each.getValue()))
-                    .toList()));
+            headers.entrySet().stream()
+                .map(each -> report(each.getKey(), each.getValue()))
+                .toList());
   }
 
   /** A damaged one is listed too, or a restore of the latest would quietly take an older one. */
@@ -480,15 +500,6 @@ record BackupIndex(BackupFolder folder) {
           "the backup has format " + header.format() + "; this version reads up to " + FORMAT);
     }
     return header;
-  }
-
-  static <T> CompletableFuture<Done> inTurn(
-      Collection<T> items, Function<T, CompletableFuture<?>> work) {
-    CompletableFuture<Done> done = DONE;
-    for (T item : items) {
-      done = done.thenCompose(_ -> work.apply(item)).thenApply(_ -> Done.DONE);
-    }
-    return done;
   }
 
   /** Each backup has its own, which a deposed leader's late write for another cannot reach. */

@@ -40,7 +40,7 @@ record BackupPruning(BackupIndex index, Backup.Job job, List<String> found) {
   private CompletableFuture<Done> keep(
       SortedMap<Integer, Optional<Header>> headers, int count, Named needed) {
     if (count == 0 || headers.isEmpty()) {
-      return BackupIndex.inTurn(
+      return Parallel.inTurn(
               List.copyOf(headers.keySet()),
               number -> delete(number, requireNonNull(headers.get(number)), needed.objects()))
           .thenCompose(done -> needed.isWhole() ? sweep(needed.objects()) : completedFuture(done));

@@ -9,7 +9,6 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.procedure.Outcome;
-import io.tallow.wire.RegionRequest;
 import java.util.List;
 import java.util.function.Function;
 
@@ -30,9 +29,7 @@ record BackupSearch(Context context, String folder, BackupIndex.TableCopy copy, 
     long worker = workers.choose(new Region.Group(copy.schema().databaseId(), 0));
     return context.call(
         progress,
-        context
-            .folders()
-            .copy(worker, new RegionRequest.SearchBackup(folder, copy.sources(), plan)),
+        context.folders().copy(worker, copy.searching(folder, plan)),
         search -> then.apply(search.found()));
   }
 }

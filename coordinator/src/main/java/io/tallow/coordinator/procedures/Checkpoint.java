@@ -9,12 +9,13 @@ import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
+import io.tallow.model.draft.StagedName;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Procedure;
+import io.tallow.wire.LogSpan;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionCheckpoint;
 import io.tallow.wire.Token;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,10 +30,7 @@ import java.util.stream.Stream;
  * regions' manifests, the work of committed statements that regions may lack, and where the logs
  * lie. Taking one pauses nothing and flushes nothing.
  */
-final class Checkpoint {
-  /** One region, and the id under which a backup files its objects. */
-  record Source(Region region, long filedUnder, List<Span> spans) {}
-
+public final class Checkpoint {
   private final ClusterState state;
   private final long stamp;
   private final long wallNanos;
@@ -40,54 +38,67 @@ final class Checkpoint {
   private final List<Token> tokens;
   private final List<Database> databases;
   private final Map<Long, TableSchema> tables = new LinkedHashMap<>();
-  private final List<Source> sources = new ArrayList<>();
+  private final Map<Long, List<Region>> regionsByTable = new LinkedHashMap<>();
+  private final Map<Long, List<Span>> spansByRegion = new HashMap<>();
   private final Map<Long, Long> correctionsByTable = new HashMap<>();
   private final Map<Long, TableRows> rowsByRegion = new HashMap<>();
-  private final CheckpointLogs logs;
 
-  /** The very next change must be one that is made for it, so that no stamp has that index yet. */
-  Checkpoint(Context context, Ledger<Task> ledger, Backup.Job job) {
-    state = context.state();
+  /** The state may go on changing, but its next change must not have been committed yet. */
+  public Checkpoint(
+      ClusterState state,
+      Ledger<Task> ledger,
+      long wallNanos,
+      long expiryTime,
+      List<Database> databases) {
+    this.state = state;
+    this.wallNanos = wallNanos;
+    this.expiryTime = expiryTime;
+    this.databases = databases;
     stamp = state.index() + 1;
-    wallNanos = context.wallNanos();
-    expiryTime = context.expiryTime();
-    tokens = List.copyOf(context.catalog().tokens());
-    databases = job.databases(context);
-    job.tables(context)
-        .filter(Table::visible)
-        .forEach(table -> tables.put(table.id(), table.schema()));
-    regionsOf(context, job)
-        .forEach(region ->
-            sources.add(
-                new Source(region, job.filedUnder(context, region), state.unflushedSpans(region))));
-    ledger.unfinished().stream().map(Procedure::step).forEach(step -> noteCommitted(context, step));
-    logs = new CheckpointLogs(context, sources.stream().flatMap(each -> each.spans.stream()));
+    tokens = List.copyOf(state.catalog().tokens());
+    tablesOf(state, databases)
+        .forEach(table -> {
+          tables.put(table.id(), table.schema());
+          regionsByTable.put(table.id(), visibleRegions(state, table));
+        });
+    regions()
+        .filter(region -> !isInDoubt(region))
+        .forEach(region -> spansByRegion.put(region.id(), state.unflushedSpans(region)));
+    ledger.unfinished().stream().map(Procedure::step).forEach(this::noteCommitted);
   }
 
-  /** After an accepted loss, only a region's owner can tell what it holds, until it has flushed. */
-  static Optional<Region> regionInDoubt(Context context, Backup.Job job) {
-    return regionsOf(context, job)
-        .filter(region ->
-            region.lack() != null
-                || region.isRefused()
-                || region.lease() == Tenure.NO_OWNER
-                || region.tenure().skippedEpochs() != 0
-                || region.contents().replay().stream().anyMatch(Span::mayBeFlushed))
+  static Optional<Region> regionInDoubt(ClusterState state, List<Database> databases) {
+    return tablesOf(state, databases)
+        .flatMap(table -> visibleRegions(state, table).stream())
+        .filter(Checkpoint::isInDoubt)
         .findFirst();
   }
 
-  private static Stream<Region> regionsOf(Context context, Backup.Job job) {
-    return job.tables(context)
-        .filter(Table::visible)
-        .flatMap(table -> DroppedTables.visibleRegions(context, table.id()).stream());
+  /** After an accepted loss, only a region's owner can tell what it holds, until it has flushed. */
+  static boolean isInDoubt(Region region) {
+    return region.lack() != null
+        || region.isRefused()
+        || region.lease() == Tenure.NO_OWNER
+        || region.tenure().skippedEpochs() != 0
+        || region.contents().replay().stream().anyMatch(Span::mayBeFlushed);
   }
 
-  private void noteCommitted(Context context, Task step) {
+  private static Stream<Table> tablesOf(ClusterState state, List<Database> databases) {
+    return databases.stream()
+        .flatMap(database -> state.catalog().tablesOf(database.id()).stream())
+        .filter(table -> table.visible() && !StagedName.is(table.schema().name()));
+  }
+
+  private static List<Region> visibleRegions(ClusterState state, Table table) {
+    return state.regions().ofTable(table.id()).stream().filter(region -> !region.hidden()).toList();
+  }
+
+  private void noteCommitted(Task step) {
     if (step instanceof CorrectRows.Publish publish) {
       correctionsByTable.put(publish.job().tableId(), publish.job().id());
     } else if (step instanceof ChangeTables.StoreRows block) {
       block.corrections().forEach(each -> correctionsByTable.put(each.tableId(), each.id()));
-      block.rows().forEach(rows -> rowsByRegion.putAll(rows.byRegion(context)));
+      block.rows().forEach(rows -> rowsByRegion.putAll(rows.byRegion(regionsOf(rows.tableId()))));
     }
   }
 
@@ -99,12 +110,17 @@ final class Checkpoint {
     return tokens;
   }
 
-  List<Source> sources() {
-    return sources;
+  Stream<Region> regions() {
+    return regionsByTable.values().stream().flatMap(List::stream);
   }
 
-  CheckpointLogs logs() {
-    return logs;
+  List<Region> regionsOf(long tableId) {
+    return regionsByTable.getOrDefault(tableId, List.of());
+  }
+
+  /** For a region that is not in doubt. */
+  List<Span> spansOf(Region region) {
+    return requireNonNull(spansByRegion.get(region.id()));
   }
 
   /** Each table hides the rows that had expired, whatever becomes of its TTL in a restore. */
@@ -119,9 +135,8 @@ final class Checkpoint {
                     .withOwed(List.of())));
   }
 
-  /** The ends of the logs must be known. */
-  RegionCheckpoint of(Source source) {
-    Region region = source.region;
+  /** {@code logs} are its spans, each with its end. */
+  RegionCheckpoint of(Region region, List<LogSpan> logs) {
     TableRows rows = rowsByRegion.get(region.id());
     return new RegionCheckpoint(
         stamp,
@@ -130,18 +145,18 @@ final class Checkpoint {
         region.epoch(),
         region.range(),
         requireNonNull(tables.get(region.tableId())),
-        placementOf(source),
+        placementOf(region),
         region.contents().manifest(),
-        source.spans.stream().flatMap(span -> logs.locate(span).stream()).toList(),
+        logs,
         correctionsByTable.getOrDefault(region.tableId(), 0L),
         rows == null ? null : rows.batch());
   }
 
   /** The disk nodes that had its objects then, at their present addresses. */
-  Placement placementOf(Source source) {
+  Placement placementOf(Region region) {
     return new Placement(
-        source.region.contents().placementVersion(),
-        source.region.contents().disks().stream()
+        region.contents().placementVersion(),
+        region.contents().disks().stream()
             .map(state::findIdentity)
             .filter(Objects::nonNull)
             .toList());

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /**
  * The checkpoints that backups are copying, and their pins on the disk nodes. They last for one
@@ -24,7 +25,7 @@ final class CheckpointCopies {
   private final Context context;
   private final Ledger<Task> ledger;
   private final Map<String, CheckpointCopy> copies = new LinkedHashMap<>();
-  private long latest;
+
   private boolean isRenewing;
 
   CheckpointCopies(Context context, Ledger<Task> ledger) {
@@ -38,7 +39,7 @@ final class CheckpointCopies {
 
   /** For a checkpoint that is about to be taken. A disk node that is away pins nothing. */
   CompletableFuture<Done> pin(Environment io) {
-    latest = io.loop().random().nextLong() | 1;
+
     if (!isRenewing) {
       isRenewing = true;
       io.loop().schedule(RENEWAL, this::renew);
@@ -61,11 +62,16 @@ final class CheckpointCopies {
     }
   }
 
+  private long lowest(ToLongFunction<CheckpointCopy> stamp) {
+    return copies.values().stream().mapToLong(stamp).min().orElse(Pin.NOTHING);
+  }
+
   private CompletableFuture<Done> tellDisks(Environment io) {
     Pin pin =
-        copies.isEmpty()
-            ? Pin.NONE
-            : new Pin(latest, copies.values().stream().anyMatch(CheckpointCopy::needsLogs));
+        new Pin(
+            Pin.Holder.BACKUPS,
+            lowest(CheckpointCopy::logsPinnedFrom),
+            lowest(CheckpointCopy::objectsPinnedFrom));
     return Parallel.each(
         io.loop(),
         context.state().nodes(Role.DISK).stream()

@@ -8,7 +8,6 @@ import static java.util.stream.Collectors.toList;
 
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.procedures.BackupIndex.Part;
-import io.tallow.coordinator.procedures.Checkpoint.Source;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.Backoff;
@@ -18,7 +17,9 @@ import io.tallow.model.TallowException;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Done;
+import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.runtime.Environment;
 import java.time.Duration;
@@ -66,6 +67,9 @@ final class CheckpointCopy {
     }
   }
 
+  /** One region, and the id under which the backup files its objects. */
+  private record Source(Region region, long filedUnder) {}
+
   private record Chunk(Source source, List<ObjectName> names) {}
 
   private record File(long filedUnder, ObjectName name) {}
@@ -73,14 +77,24 @@ final class CheckpointCopy {
   /** The work on one checkpoint. A late reply changes only the attempt that asked. */
   private static final class Attempt {
     final Checkpoint checkpoint;
+    final List<Source> sources;
+    final CheckpointLogs logs;
     final Map<Long, Source> toRebuild = new LinkedHashMap<>();
     final Set<Chunk> toCopy = new LinkedHashSet<>();
     final Map<Long, RegionRequest.Rebuilt> rebuiltById = new HashMap<>();
     @Nullable Long missingSince;
 
-    Attempt(Checkpoint checkpoint) {
+    Attempt(Context context, Backup.Job job, Checkpoint checkpoint) {
       this.checkpoint = checkpoint;
-      checkpoint.sources().forEach(source -> toRebuild.put(source.region().id(), source));
+      sources =
+          checkpoint
+              .regions()
+              .map(region -> new Source(region, job.filedUnder(context, region)))
+              .toList();
+      logs =
+          new CheckpointLogs(
+              context, checkpoint.regions().flatMap(region -> checkpoint.spansOf(region).stream()));
+      sources.forEach(source -> toRebuild.put(source.region().id(), source));
     }
   }
 
@@ -93,6 +107,7 @@ final class CheckpointCopy {
 
   private @Nullable Attempt present;
   private int attempts;
+  private long pinnedFrom = DiskRequest.Pin.NOTHING;
 
   CheckpointCopy(Context context, Ledger<Task> ledger, Backup.Job job) {
     this.context = context;
@@ -100,18 +115,23 @@ final class CheckpointCopy {
     this.job = job;
   }
 
-  boolean needsLogs() {
-    return present == null || !present.toRebuild.isEmpty();
+  long objectsPinnedFrom() {
+    return pinnedFrom;
+  }
+
+  long logsPinnedFrom() {
+    return present == null || !present.toRebuild.isEmpty() ? pinnedFrom : DiskRequest.Pin.NOTHING;
   }
 
   private Outcome<Task, Change> advance() {
     Attempt attempt = present;
     if (attempt == null) {
+      pinnedFrom = context.state().index();
       return doubt()
           .orElseGet(() -> context.call("the disk nodes", context.checkpoints()::pin, _ -> take()));
     }
-    if (!attempt.checkpoint.logs().haveEnds()) {
-      return work(attempt, "the ends of the logs", attempt.checkpoint.logs()::findEnds);
+    if (!attempt.logs.haveEnds()) {
+      return work(attempt, "the ends of the logs", attempt.logs::findEnds);
     }
     if (context.environment().network().stamp().index() > context.state().index()) {
       throw new TallowException(
@@ -119,7 +139,7 @@ final class CheckpointCopy {
           "a node has heard from a copy of this cluster that is further on, so the backup could miss"
               + " rows; keep the copy apart, stop all nodes at once, start them, and run it again");
     }
-    int regions = attempt.checkpoint.sources().size();
+    int regions = attempt.sources.size();
     if (!attempt.toRebuild.isEmpty()) {
       return work(
           attempt,
@@ -138,7 +158,7 @@ final class CheckpointCopy {
   }
 
   private Optional<Outcome<Task, Change>> doubt() {
-    return Checkpoint.regionInDoubt(context, job)
+    return Checkpoint.regionInDoubt(context.state(), job.databases(context))
         .map(region ->
             context.waitOn(
                 region.id(),
@@ -150,7 +170,14 @@ final class CheckpointCopy {
     return doubt()
         .orElseGet(() -> {
           attempts++;
-          present = new Attempt(new Checkpoint(context, ledger, job));
+          var checkpoint =
+              new Checkpoint(
+                  context.state(),
+                  ledger,
+                  context.wallNanos(),
+                  context.expiryTime(),
+                  job.databases(context));
+          present = new Attempt(context, job, checkpoint);
           return context.next(new Copy(job), new Change.CheckpointTaken());
         });
   }
@@ -196,9 +223,16 @@ final class CheckpointCopy {
   }
 
   private CompletableFuture<?> rebuild(Environment io, Attempt attempt, Source source) {
+    List<LogSpan> logs =
+        attempt.checkpoint.spansOf(source.region).stream()
+            .flatMap(span -> attempt.logs.locate(span).stream())
+            .toList();
     var request =
         new RegionRequest.Rebuild(
-            job.folder(), job.id(), source.filedUnder(), attempt.checkpoint.of(source));
+            job.folder(),
+            job.id(),
+            source.filedUnder(),
+            attempt.checkpoint.of(source.region, logs));
     return ask(io, source, request)
         .thenAccept(rebuilt -> {
           if (attempt.toRebuild.remove(source.region().id()) == null) {
@@ -220,7 +254,7 @@ final class CheckpointCopy {
             job.id(),
             source.filedUnder(),
             source.region().id(),
-            attempt.checkpoint.placementOf(source),
+            attempt.checkpoint.placementOf(source.region),
             objects.names);
     return ask(io, source, request)
         .thenAccept(largest -> {
@@ -247,7 +281,7 @@ final class CheckpointCopy {
   private Outcome<Task, Change> complete(Attempt attempt) {
     Checkpoint checkpoint = attempt.checkpoint;
     Map<Long, List<Part>> parts =
-        checkpoint.sources().stream()
+        attempt.sources.stream()
             .collect(
                 groupingBy(
                     source -> source.region().tableId(),
@@ -276,6 +310,7 @@ final class CheckpointCopy {
         rebuilt.toCopy().stream()
             .mapToInt(name -> requireNonNull(copied.get(new File(source.filedUnder(), name))))
             .reduce(rebuilt.ofOthers().bytes(), Math::max);
-    return new Part(source.filedUnder(), source.region().range(), rebuilt.contents(), largest);
+    return new Part(
+        source.filedUnder(), source.region().range(), rebuilt.contents(), largest, null);
   }
 }

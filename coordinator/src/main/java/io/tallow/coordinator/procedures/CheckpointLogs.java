@@ -76,16 +76,9 @@ final class CheckpointLogs {
     return end.thenAccept(found -> note(id, found));
   }
 
-  /**
-   * The present segments say which entries were withdrawn. Earlier ones may have been forgotten
-   * since, and of those only the closed ones are known.
-   */
   private void note(long id, RegionRequest.LogEnd end) {
     if (open.remove(id)) {
-      long known = end.segments().isEmpty() ? 0 : end.segments().getFirst().firstEntry();
-      Stream<Segment> earlier =
-          requireNonNull(segments.get(id)).stream().filter(each -> each.endEntry() <= known);
-      segments.put(id, Stream.concat(earlier, end.segments().stream()).toList());
+      segments.put(id, Segment.joined(requireNonNull(segments.get(id)), end.segments()));
       ends.put(id, end.entry());
     }
   }

@@ -23,6 +23,7 @@ import io.tallow.model.TallowException;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Result;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
@@ -31,6 +32,7 @@ import io.tallow.wire.runtime.Environment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -55,7 +57,9 @@ public final class Context {
   private final AbsentHosts absentHosts;
   private final FreedNames freedNames;
   private final StalledOpenings stalledOpenings;
+  private final Ledger<Task> ledger;
   private RegionSizes sizes = RegionSizes.UNKNOWN;
+  private LongSupplier archivedMillis = () -> 0;
 
   public Context(
       ClusterState state,
@@ -68,6 +72,7 @@ public final class Context {
     this.cuts = new BackupCuts(this, ledger);
     this.checkpoints = new CheckpointCopies(this, ledger);
     this.state = state;
+    this.ledger = ledger;
     this.liveness = liveness;
     this.fitness = fitness;
     this.clock = clock;
@@ -92,6 +97,19 @@ public final class Context {
 
   public void takeSizesFrom(RegionSizes survey) {
     sizes = survey;
+  }
+
+  /** The moment of the latest round that the archive is known to have published, or 0. */
+  long archivedMillis() {
+    return archivedMillis.getAsLong();
+  }
+
+  public void takeArchivedTimeFrom(LongSupplier keeper) {
+    archivedMillis = keeper;
+  }
+
+  @Nullable Result resultOf(long procedureId) {
+    return ledger.result(procedureId);
   }
 
   public AbsentHosts absentHosts() {

@@ -4,7 +4,7 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.disk.backup.BackupFolder;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.Address;
-import io.tallow.wire.RegionRequest;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -54,13 +54,13 @@ final class FolderCalls {
    * Has a storage node copy something. It is asked again after each time-out, and joins the copy
    * that it has begun, so that the calls beside this one keep their replies.
    */
-  <R> Function<Environment, CompletableFuture<R>> copy(long lease, RegionRequest<R> request) {
+  <R> Function<Environment, CompletableFuture<R>> copy(long lease, StorageRequest<R> request) {
     Address worker = context.state().addressOf(lease);
     return io -> ask(io, lease, worker, request, 1);
   }
 
   private <R> CompletableFuture<R> ask(
-      Environment io, long lease, Address worker, RegionRequest<R> request, int asks) {
+      Environment io, long lease, Address worker, StorageRequest<R> request, int asks) {
     long began = io.loop().nanoTime();
     return io.network()
         .call(worker, request, COPY_TIMEOUT)

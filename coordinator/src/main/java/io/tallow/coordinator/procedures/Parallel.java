@@ -3,6 +3,7 @@ package io.tallow.coordinator.procedures;
 import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Works through items with a fixed number under way, so that one slow item holds up no others. */
-final class Parallel<T> {
+public final class Parallel<T> {
   static final int WIDTH = 64;
 
   private final Loop loop;
@@ -27,7 +28,7 @@ final class Parallel<T> {
   }
 
   /** After a failure it begins no more, and fails once the others have ended. */
-  static <T> CompletableFuture<Done> each(
+  public static <T> CompletableFuture<Done> each(
       Loop loop, Iterator<T> items, Function<T, CompletableFuture<?>> work) {
     var parallel = new Parallel<>(loop, items, work);
     parallel.advance();
@@ -35,7 +36,7 @@ final class Parallel<T> {
   }
 
   /** The same, and gives the results in the order of the items. */
-  static <T, R> CompletableFuture<List<R>> map(
+  public static <T, R> CompletableFuture<List<R>> map(
       Loop loop, List<T> items, Function<T, CompletableFuture<R>> work) {
     List<CompletableFuture<R>> results = new ArrayList<>();
     return each(
@@ -46,6 +47,16 @@ final class Parallel<T> {
               return results.getLast();
             })
         .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** One after another. */
+  public static <T> CompletableFuture<Done> inTurn(
+      Collection<T> items, Function<T, CompletableFuture<?>> work) {
+    CompletableFuture<Done> done = CompletableFuture.completedFuture(Done.DONE);
+    for (T item : items) {
+      done = done.thenCompose(_ -> work.apply(item)).thenApply(_ -> Done.DONE);
+    }
+    return done;
   }
 
   private void advance() {

@@ -21,6 +21,7 @@ import io.tallow.procedure.Lock;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.Archived;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;
@@ -37,14 +38,20 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes new databases from a backup. They are there, empty and locked, from the start. Their tables
- * are filled while hidden, and one entry shows them all.
+ * Makes new databases from a backup, or from a checkpoint of an archive. They are there, empty and
+ * locked, from the start. Their tables are filled while hidden, and one entry shows them all.
  */
 public sealed interface Restore extends Task {
   static Submission<Task> of(Operation.Restore request) {
     String database = request.database();
     Task first =
-        new Plan(database, request.folder(), request.ttl(), request.number(), request.source());
+        new Plan(
+            database,
+            request.folder(),
+            request.ttl(),
+            request.number(),
+            request.source(),
+            request.wish());
     return submission(database, database, List.of(database), request.folder(), first);
   }
 
@@ -93,6 +100,7 @@ public sealed interface Restore extends Task {
    *
    * @param databaseId the first of the new databases, whose ids follow each other
    * @param whole null unless it is all of a backup
+   * @param point null unless the folder is an archive
    */
   record Job(
       long databaseId,
@@ -101,7 +109,8 @@ public sealed interface Restore extends Task {
       int tables,
       boolean liftsTtl,
       int firstTable,
-      @Nullable Whole whole) {
+      @Nullable Whole whole,
+      @Since(6) Archived.@Nullable Point point) {
     String progress(int number) {
       return "table " + (number - firstTable + 1) + " of " + (tables - firstTable);
     }
@@ -139,18 +148,21 @@ public sealed interface Restore extends Task {
   }
 
   record Plan(
-      String database, String folder, @Nullable Ttl ttl, int number, @Nullable String source)
+      String database,
+      String folder,
+      @Nullable Ttl ttl,
+      int number,
+      @Nullable String source,
+      @Since(6) Archived.@Nullable Wish wish)
       implements Restore, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      FolderCalls calls = context.folders();
-      return calls.call(
-          folder,
-          index -> calls.forAWhile(folder, index.readHeader(number)),
-          header -> begin(context, header));
+      var search = new RestoreSource.Search(context, folder);
+      return search.find(number, wish, found -> begin(context, found));
     }
 
-    private Outcome<Task, Change> begin(Context context, BackupIndex.Header header) {
+    private Outcome<Task, Change> begin(Context context, RestoreSource found) {
+      BackupIndex.Header header = found.header();
       String wanted = requireNonNullElse(source, database);
       int place = header.database() != null && source == null ? 0 : header.names().indexOf(wanted);
       if (place < 0) {
@@ -170,7 +182,8 @@ public sealed interface Restore extends Task {
               first + member.tables(),
               ttl == Ttl.NONE,
               first,
-              null);
+              null,
+              found.point());
       return context.next(firstStep(job, ttl), new Change.DatabaseSet(made));
     }
   }
@@ -178,12 +191,8 @@ public sealed interface Restore extends Task {
   record PlanAll(Operation.RestoreAll request) implements Restore, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context
-          .folders()
-          .call(
-              request.folder(),
-              index -> index.readHeader(request.number()),
-              header -> begin(context, header));
+      return new RestoreSource.Search(context, request.folder())
+          .read(request.number(), request.point(), found -> begin(context, found.header()));
     }
 
     private Outcome<Task, Change> begin(Context context, BackupIndex.Header header) {
@@ -207,7 +216,8 @@ public sealed interface Restore extends Task {
               header.tables(),
               request.ttl() == Ttl.NONE,
               0,
-              new Whole(request.number(), count, tokens.size()));
+              new Whole(request.number(), count, tokens.size()),
+              request.point());
       List<Change> changes = new ArrayList<>();
       for (BackupIndex.Member member : header.databases()) {
         Database made =
@@ -360,7 +370,7 @@ public sealed interface Restore extends Task {
       if (number == job.tables()) {
         return context.next(new AwaitRegions(job));
       }
-      if (number > job.firstTable()) {
+      if (number > job.firstTable() || job.point() != null) {
         return context.restores().withTable(job, number, copy -> prepare(context, copy));
       }
       // Nothing is copied before all tables have passed.

@@ -7,6 +7,7 @@ import io.tallow.coordinator.procedures.BackupIndex.TableCopy;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.Archived;
 import io.tallow.wire.RegionRequest;
 import java.util.HashMap;
 import java.util.List;
@@ -55,6 +56,11 @@ final class RestoreReads {
     return context.call(
         job.progress(number),
         io -> {
+          Archived.Point point = job.point();
+          if (point != null) {
+            return new ArchiveCalls(context)
+                .tables(job.folder(), point, first, endOfWindow(job, number));
+          }
           var index = new BackupIndex(io, job.folder());
           return Parallel.map(io.loop(), numbers, each -> index.readTable(job.edition(), each));
         },
@@ -92,9 +98,7 @@ final class RestoreReads {
                               ? completedFuture(Long.MIN_VALUE)
                               : context
                                   .folders()
-                                  .copy(
-                                      worker,
-                                      new RegionRequest.FindOldest(job.folder(), copy.sources()))
+                                  .copy(worker, copy.findingOldest(job.folder()))
                                   .apply(io)
                                   .thenApply(RegionRequest.Oldest::time)),
               read -> {

@@ -1,5 +1,7 @@
 package io.tallow.coordinator.procedures;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.procedures.BackupIndex.Part;
 import io.tallow.coordinator.procedures.BackupIndex.TableCopy;
@@ -8,14 +10,17 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.ObjectName;
 import io.tallow.procedure.Outcome;
-import io.tallow.wire.Done;
+import io.tallow.wire.ArchiveRequest;
+import io.tallow.wire.Archived;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.runtime.Environment;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -24,7 +29,26 @@ record RestoredRegions(Context context, Restore.Copy step) {
   /** A failure repeats them all. A large region is taken whole, though. */
   private static final int OBJECTS_AT_ONCE = 1024;
 
-  private record Unfilled(Region region, Part part) {}
+  private record Unfilled(Region region, Part part) {
+    /** A region of an archive is rebuilt and copied in one call. */
+    int weight() {
+      return part.archived() != null
+          ? OBJECTS_AT_ONCE / Parallel.WIDTH / 4
+          : Math.max(1, part.contents().objects().size());
+    }
+
+    /** Regions of one owner share the files of its log, so they are best read together. */
+    long formerOwner() {
+      Archived.Region archived = part.archived();
+      return archived == null
+          ? 0
+          : archived.pieces().stream()
+              .flatMap(List::stream)
+              .mapToLong(Archived.LogPiece::lease)
+              .max()
+              .orElse(0);
+    }
+  }
 
   /** Fills some more regions of those tables that have been prepared, or yields {@code ifFull}. */
   Outcome<Task, Change> fill(List<TableCopy> tables, Task ifFull) {
@@ -36,27 +60,37 @@ record RestoredRegions(Context context, Restore.Copy step) {
     if (workers == null) {
       return context.waitForNodes("a storage node");
     }
-    String folder = step.job().folder();
-    List<Function<Environment, CompletableFuture<Done>>> imports = new ArrayList<>();
+    Map<Long, Optional<ObjectName>> manifests = new HashMap<>();
+    List<Function<Environment, CompletableFuture<?>>> calls = new ArrayList<>();
     for (Unfilled each : next) {
       long worker = workers.choose(each.region);
+      long id = each.region.id();
+      String folder = step.job().folder();
       Placement placement = context.state().placement(each.region);
+      Archived.Region archived = each.part.archived();
+      if (archived != null) {
+        var recover =
+            context
+                .folders()
+                .copy(worker, new ArchiveRequest.RecoverRegion(folder, archived, id, placement));
+        calls.add(io ->
+            recover
+                .apply(io)
+                .thenAccept(made -> manifests.put(id, Optional.ofNullable(made.manifest()))));
+        continue;
+      }
+      manifests.put(id, Optional.ofNullable(each.part.contents().manifest()));
       for (ObjectName object : each.part.contents().objects()) {
         var request =
             new RegionRequest.Import(
-                folder,
-                each.part.regionId(),
-                object,
-                each.region.id(),
-                placement,
-                each.part.largestObject());
-        imports.add(context.folders().copy(worker, request));
+                folder, each.part.regionId(), object, id, placement, each.part.largestObject());
+        calls.add(context.folders().copy(worker, request)::apply);
       }
     }
     return context.call(
         step.job().progress(step.number()),
-        io -> Parallel.each(io.loop(), imports.iterator(), call -> call.apply(io)),
-        _ -> assign(next));
+        io -> Parallel.each(io.loop(), calls.iterator(), call -> call.apply(io)),
+        _ -> assign(next, manifests));
   }
 
   private List<Unfilled> unfilled(List<TableCopy> tables) {
@@ -75,10 +109,11 @@ record RestoredRegions(Context context, Restore.Copy step) {
         if (region.lease() == Tenure.NO_OWNER && objects < OBJECTS_AT_ONCE) {
           Part part = copy.parts().get(Math.toIntExact(region.id() - tableId - 1));
           found.add(new Unfilled(region, part));
-          objects += Math.max(1, part.contents().objects().size());
+          objects += found.getLast().weight();
         }
       }
     }
+    found.sort(Comparator.comparingLong(Unfilled::formerOwner));
     return found;
   }
 
@@ -91,7 +126,8 @@ record RestoredRegions(Context context, Restore.Copy step) {
     return ids;
   }
 
-  private Outcome<Task, Change> assign(List<Unfilled> filled) {
+  private Outcome<Task, Change> assign(
+      List<Unfilled> filled, Map<Long, Optional<ObjectName>> manifests) {
     OwnerChooser owners = context.owners(filled.size());
     if (owners == null) {
       return context.waitForNodes("a storage node");
@@ -99,7 +135,7 @@ record RestoredRegions(Context context, Restore.Copy step) {
     List<Change> changes = new ArrayList<>();
     for (Unfilled one : filled) {
       Region region = context.regions().get(one.region.id());
-      ObjectName manifest = one.part.contents().manifest();
+      ObjectName manifest = requireNonNull(manifests.get(region.id())).orElse(null);
       // One whose placement has changed meanwhile is copied again (S14).
       if (region.contents().equals(one.region.contents())) {
         // The objects keep their names, and new ones must sort after them.

@@ -2,6 +2,7 @@ package io.tallow.coordinator.procedures;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.coordinator.state.Region;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
@@ -51,9 +52,12 @@ record TableRows(long tableId, byte[] batch) {
 
   /** By the regions of this moment, since one may have split. A dropped table has none. */
   Map<Long, TableRows> byRegion(Context context) {
+    return byRegion(DroppedTables.visibleRegions(context, tableId));
+  }
+
+  Map<Long, TableRows> byRegion(List<Region> regions) {
     TreeMap<Long, Long> idByFirstKey = new TreeMap<>();
-    DroppedTables.visibleRegions(context, tableId)
-        .forEach(region -> idByFirstKey.put(region.range().first(), region.id()));
+    regions.forEach(region -> idByFirstKey.put(region.range().first(), region.id()));
     int firstTagId = new RowBatchReader(batch).firstTagId();
     return idByFirstKey.isEmpty()
         ? Map.of()

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     confirmed that it was current then; otherwise 0
  * @param spentKeys stood in for {@link Change.KeySpent} before cluster version 5
  * @param time when it was written. An entry of an earlier release has none, and so voids the last.
+ * @param wallMillis the leader's clock then, which names the checkpoint before it
  */
 public record Entry(
     int format,
@@ -27,9 +28,10 @@ public record Entry(
     List<Event<Task>> events,
     @Since(value = 5, hint = true) long unconfirmedSince,
     @Since(value = 5, hint = true) @Nullable List<SpentKeys.Key> spentKeys,
-    @Since(value = 6, hint = true) @Nullable ClusterTime time) {
+    @Since(value = 6, hint = true) @Nullable ClusterTime time,
+    @Since(value = 6, hint = true) long wallMillis) {
   public Entry(
       int format, long sequence, long author, List<Change> changes, List<Event<Task>> events) {
-    this(format, sequence, author, changes, events, 0, null, null);
+    this(format, sequence, author, changes, events, 0, null, null, 0);
   }
 }

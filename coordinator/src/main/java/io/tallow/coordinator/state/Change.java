@@ -8,6 +8,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.StatementTry;
 import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
+import io.tallow.wire.ArchiveState;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RecordedChange;
 import io.tallow.wire.RegionSpec;
@@ -140,6 +141,9 @@ public sealed interface Change {
   /** Changes only the index, which becomes the stamp of a checkpoint (S26). */
   @Since(6)
   record CheckpointTaken() implements Change {}
+
+  @Since(6)
+  record ArchiveSet(ArchiveState archive) implements Change {}
 
   /** Adds or updates a table that keeps regions for UNDROP. */
   record TableKept(TableSchema schema, Dropped dropped) implements Change {}

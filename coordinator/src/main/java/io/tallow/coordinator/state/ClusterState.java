@@ -5,6 +5,7 @@ import io.tallow.model.version.Since;
 import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Charges;
 import io.tallow.wire.Address;
+import io.tallow.wire.ArchiveState;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.NodeIdentity;
@@ -50,11 +51,12 @@ public final class ClusterState {
       @Since(5) @Nullable List<LockTable.Holding> sessionLocks,
       @Since(5) @Nullable List<RecordedChange> history,
       @Since(5) @Nullable List<PendingTables.Pending> pendingTables,
-      @Since(5) @Nullable List<MissedCopies.Miss> missedCopies) {
+      @Since(5) @Nullable List<MissedCopies.Miss> missedCopies,
+      @Since(6) @Nullable ArchiveState archive) {
     public static final Image EMPTY =
         new Image(
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
-            List.of(), List.of(), null, false, null, null, null, null, null);
+            List.of(), List.of(), null, false, null, null, null, null, null, null);
 
     public Image with(List<Table> otherTables, List<Region> otherRegions) {
       return new Image(
@@ -76,7 +78,8 @@ public final class ClusterState {
           sessionLocks,
           history,
           pendingTables,
-          missedCopies);
+          missedCopies,
+          archive);
     }
   }
 
@@ -108,12 +111,14 @@ public final class ClusterState {
   private long nextId;
   private int version;
   private boolean founding;
+  private @Nullable ArchiveState archive;
 
   public ClusterState(Image image) {
     index = image.index();
     nextId = image.nextId();
     version = image.version();
     founding = image.founding();
+    archive = image.archive();
     statementKeys = new StatementKeys(image.statementKeys());
     spentKeys = new SpentKeys(image.spentKeys());
     sessionLocks = new LockTable(image.sessionLocks());
@@ -152,7 +157,8 @@ public final class ClusterState {
         sessionLocks.image(),
         history.image(),
         pendingTables.image(),
-        missedCopies.image());
+        missedCopies.image(),
+        archive);
   }
 
   public void apply(Change change, Observer observer) {
@@ -265,6 +271,15 @@ public final class ClusterState {
 
   public MissedCopies missedCopies() {
     return missedCopies;
+  }
+
+  /** Null until an archive is first started. */
+  public @Nullable ArchiveState archive() {
+    return archive;
+  }
+
+  void put(ArchiveState next) {
+    archive = next;
   }
 
   public Sites sites() {

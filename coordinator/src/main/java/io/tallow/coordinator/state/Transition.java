@@ -101,6 +101,7 @@ final class Transition {
         passOnUnclaimed(c.id());
       }
       case Change.CheckpointTaken _ -> {}
+      case Change.ArchiveSet c -> state.put(c.archive());
       case Change.CorrectionBegun c -> state.useId(c.id());
       case Change.CorrectionCounted c ->
           catalog.put(catalog.table(c.tableId()).countingCorrection(c.passedOverAt()));

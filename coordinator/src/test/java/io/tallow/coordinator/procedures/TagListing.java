@@ -1,9 +1,11 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.archive.Round;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.PackedCatalog;
 import io.tallow.model.version.Tagged;
+import io.tallow.wire.Archived;
 import io.tallow.wire.Request;
 import io.tallow.wire.layout.Replies;
 import io.tallow.wire.node.CatalogPacking;
@@ -36,7 +38,9 @@ final class TagListing {
             PackedCatalog.Part.class,
             BackupIndex.Header.class,
             BackupIndex.TableCopy.class,
-            SplitNote.class)
+            SplitNote.class,
+            Round.class,
+            Archived.Listing.class)
         .forEach(stored::visit);
     var sent = new TagListing("sent");
     sent.visit(Request.class);

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -112,6 +113,22 @@ public record BackupFolder(Loop loop, String path) {
         ? claim(backupId, clusterId)
         : run(store -> store.list("").contains(ownersMark(firstId)))
             .thenCompose(isClaimed -> isClaimed ? join(backupId) : claim(backupId, clusterId));
+  }
+
+  /** Makes the folder ready for an archive. It must hold nothing but these, inside its data. */
+  CompletableFuture<Done> reserveFor(Set<String> own) {
+    return run(store -> {
+      store.create();
+      List<String> others = new ArrayList<>(store.list(""));
+      if (others.remove(DATA)) {
+        store.list(DATA).stream().filter(name -> !own.contains(name)).forEach(others::add);
+      }
+      if (!others.isEmpty()) {
+        throw new IOException("it is neither empty nor an archive: it holds " + others.getFirst());
+      }
+      store.keepPrivate();
+      return Done.DONE;
+    });
   }
 
   /** Lets a backup add to those that are there. */
@@ -224,6 +241,11 @@ public record BackupFolder(Loop loop, String path) {
     });
   }
 
+  /** Reads part of a file, or less if it ends sooner. The caller verifies the bytes. */
+  public CompletableFuture<byte[]> read(String file, int offset, int length, Parcel through) {
+    return run(store -> store.read(DATA + "/" + file, offset, length, through));
+  }
+
   /** Empty if the file is missing or damaged. Any other failure says nothing about the file. */
   public CompletableFuture<Optional<byte[]>> readIfSound(String file) {
     return run(store ->
@@ -323,7 +345,7 @@ public record BackupFolder(Loop loop, String path) {
     return Arrays.copyOf(stored, stored.length - CHECKSUM_BYTES);
   }
 
-  private static int checksum(byte[] bytes, int length) {
+  static int checksum(byte[] bytes, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, 0, length);
     return (int) checksum.getValue();

@@ -5,6 +5,8 @@ import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -45,6 +47,14 @@ record FolderStore(Path root, long writer) implements Store {
     Path path = existing().resolve(file);
     try (InputStream in = Files.newInputStream(path)) {
       through.receive(in, Files.size(path));
+    }
+    return through.take();
+  }
+
+  @Override
+  public byte[] read(String file, int offset, int length, Parcel through) throws IOException {
+    try (SeekableByteChannel in = Files.newByteChannel(existing().resolve(file))) {
+      through.receive(Channels.newInputStream(in.position(offset)), length, length);
     }
     return through.take();
   }

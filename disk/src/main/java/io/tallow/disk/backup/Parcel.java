@@ -88,10 +88,16 @@ public final class Parcel {
 
   /** Reads to the end, in place of what an earlier try has read. */
   void receive(InputStream from, long expectedBytes) throws IOException {
+    receive(from, expectedBytes, Long.MAX_VALUE);
+  }
+
+  void receive(InputStream from, long expectedBytes, long mostBytes) throws IOException {
     expect(Math.clamp(expectedBytes, 0, MOST_EXPECTED_BYTES));
     byte[] piece = new byte[PIECE_BYTES];
-    for (int count; (count = from.readNBytes(piece, 0, piece.length)) > 0; ) {
+    long left = mostBytes;
+    for (int count; (count = from.readNBytes(piece, 0, (int) Math.min(piece.length, left))) > 0; ) {
       append(piece, count);
+      left -= count;
     }
   }
 

@@ -102,11 +102,20 @@ record S3Store(String bucket, String prefix) implements Store {
 
   @Override
   public byte[] read(String file, Parcel through) throws IOException {
+    return get(file, null, through);
+  }
+
+  @Override
+  public byte[] read(String file, int offset, int length, Parcel through) throws IOException {
+    return get(file, "bytes=" + offset + "-" + (offset + length - 1), through);
+  }
+
+  private byte[] get(String file, @Nullable String range, Parcel through) throws IOException {
     call(
         file,
         s3 ->
             s3.getObject(
-                request -> request.bucket(bucket).key(prefix + file),
+                request -> request.bucket(bucket).key(prefix + file).range(range),
                 (response, body) -> {
                   try {
                     through.receive(body, requireNonNullElse(response.contentLength(), 0L));
@@ -194,7 +203,15 @@ record S3Store(String bucket, String prefix) implements Store {
     } catch (S3Exception refused) {
       String reason =
           requireNonNullElse(refused.awsErrorDetails().errorMessage(), "no reason was given");
-      String message = "the server answered " + refused.statusCode() + ": " + reason;
+      String message =
+          "the server answered "
+              + refused.statusCode()
+              + ": "
+              + reason
+              + " ("
+              + prefix
+              + file
+              + ")";
       throw PASSING_STATUSES.contains(refused.statusCode())
               || PASSING_CODES.contains(String.valueOf(refused.awsErrorDetails().errorCode()))
           ? new AwayException(message, refused)

@@ -28,6 +28,9 @@ interface Store {
 
   byte[] read(String file, Parcel through) throws IOException;
 
+  /** Gives fewer bytes if the file ends sooner. */
+  byte[] read(String file, int offset, int length, Parcel through) throws IOException;
+
   default byte[] read(String file) throws IOException {
     return read(file, new Parcel());
   }

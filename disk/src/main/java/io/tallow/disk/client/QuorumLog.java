@@ -1,16 +1,21 @@
 package io.tallow.disk.client;
 
+import io.tallow.disk.LogRecord;
 import io.tallow.disk.LogWriter;
 import io.tallow.disk.SharedLog;
+import io.tallow.disk.log.EntryFormat;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
+import io.tallow.wire.DiskRequest;
 import io.tallow.wire.DiskRequest.ReadRecords;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.Segment;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class QuorumLog implements SharedLog {
 
   private static final long MOST_LAG_BYTES = 64 << 20;
+  private static final Duration READ_LIMIT = Duration.ofSeconds(3);
 
   private final Loop loop;
   private final Network network;
   private final CoordinatorClient coordinator;
+  private final HedgedReads disks;
   private final RecordReads reads;
   private final long mostLagBytes;
   private @Nullable QuorumWriter latest;
@@ -39,7 +46,8 @@ public final class QuorumLog implements SharedLog {
     this.loop = loop;
     this.network = network;
     this.coordinator = coordinator;
-    this.reads = new RecordReads(loop, new HedgedReads(loop, network));
+    this.disks = new HedgedReads(loop, network);
+    this.reads = new RecordReads(loop, disks);
   }
 
   @Override
@@ -83,6 +91,37 @@ public final class QuorumLog implements SharedLog {
     }
     return CompletableFuture.failedFuture(
         new TallowException(ErrorCode.INTERNAL, "no segment holds entry " + first + " of " + span));
+  }
+
+  @Override
+  public CompletableFuture<Entries> readAll(List<Segment> segments, long first, long endEntry) {
+    for (Segment segment : segments) {
+      long end = Math.min(endEntry, segment.endEntry());
+      if (segment.firstEntry() <= first && first < end) {
+        return segment.withdrawn()
+            ? CompletableFuture.completedFuture(new Entries(List.of(), new long[0], end))
+            : disks
+                .read(
+                    Replicas.addresses(segment.replicas()),
+                    new DiskRequest.ReadEntries(segment.lease(), first, end),
+                    READ_LIMIT)
+                .thenApply(QuorumLog::recordsOf);
+      }
+    }
+    return CompletableFuture.failedFuture(
+        new TallowException(ErrorCode.UNAVAILABLE, "no segment is known to hold entry " + first));
+  }
+
+  private static Entries recordsOf(DiskRequest.Page page) {
+    List<LogRecord> records = new ArrayList<>();
+    LongArrayList entries = new LongArrayList();
+    for (int i = 0; i < page.items().size(); i++) {
+      for (LogRecord record : EntryFormat.decode(page.items().get(i))) {
+        records.add(record);
+        entries.add(page.entries()[i]);
+      }
+    }
+    return new Entries(records, entries.toLongArray(), page.endEntry());
   }
 
   private static List<Address> sourcesOf(Segment segment, long regionId) {

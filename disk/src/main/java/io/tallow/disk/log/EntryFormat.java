@@ -3,8 +3,11 @@ package io.tallow.disk.log;
 import io.tallow.disk.LogRecord;
 import io.tallow.disk.io.Checksums;
 import io.tallow.disk.io.DamageException;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -52,6 +55,21 @@ public final class EntryFormat {
     records.forEach(record -> out.put(record.payload()));
     out.putInt(0, Checksums.of(bytes, Integer.BYTES, directoryBytes - Integer.BYTES));
     return bytes;
+  }
+
+  /** Gives the records of an entry, which it verifies. */
+  public static List<LogRecord> decode(byte[] entry) {
+    try {
+      return verify(entry).slots().stream()
+          .map(slot ->
+              new LogRecord(
+                  slot.regionId(),
+                  slot.epoch(),
+                  Arrays.copyOfRange(entry, slot.offset(), slot.offset() + slot.length())))
+          .toList();
+    } catch (DamageException damage) {
+      throw new TallowException(ErrorCode.CORRUPT, String.valueOf(damage.getMessage()));
+    }
   }
 
   /** Returns the directory's size, as the entry's first bytes claim it. It is not verified. */

@@ -81,7 +81,9 @@ public final class DiskNode {
     condition.measureFreeSpace();
     return LogStore.open(loop, journalLoop, volume, condition, settings)
         .thenCombine(
-            ObjectFolders.open(loop, volume, condition, settings.queueBytes()), Service::new)
+            ObjectFolders.open(
+                loop, volume, condition, settings.queueBytes(), environment.network().stamp()),
+            Service::new)
         .thenApply(Service::start);
   }
 

@@ -11,6 +11,7 @@ import io.tallow.wire.DiskRequest.Listing;
 import io.tallow.wire.DiskRequest.Retention;
 import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Stamp;
 import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -54,14 +55,13 @@ public final class ObjectFolders {
   private int damagedObjects;
   private long lastChecked = -1;
   private long lastSampled = -1;
-  private final Set<Long> unswept = new TreeSet<>();
-  private boolean putsOffDeleting;
-  private boolean hasKeptFolders;
+  private final DueDeletions due;
   private boolean checking;
   private boolean listingAll;
 
   private ObjectFolders(
-      Loop loop, DiskCondition condition, ObjectFiles files, long mostQueuedBytes) {
+      Loop loop, DiskCondition condition, ObjectFiles files, long mostQueuedBytes, Stamp stamp) {
+    this.due = new DueDeletions(stamp);
     this.mostQueuedBytes = mostQueuedBytes;
     this.loop = loop;
     this.condition = condition;
@@ -71,9 +71,9 @@ public final class ObjectFolders {
   }
 
   public static CompletableFuture<ObjectFolders> open(
-      Loop loop, Volume volume, DiskCondition condition, long mostQueuedBytes) {
+      Loop loop, Volume volume, DiskCondition condition, long mostQueuedBytes, Stamp stamp) {
     ObjectFiles files = new ObjectFiles(volume);
-    ObjectFolders store = new ObjectFolders(loop, condition, files, mostQueuedBytes);
+    ObjectFolders store = new ObjectFolders(loop, condition, files, mostQueuedBytes, stamp);
     return loop.offload(files::recover)
         .thenApply(regions -> {
           regions.forEach((regionId, names) -> store.use(regionId).intact.addAll(names));
@@ -286,10 +286,7 @@ public final class ObjectFolders {
       return CompletableFuture.completedFuture(Done.DONE);
     }
     folder.learn(retention);
-    if (putsOffDeleting) {
-      unswept.add(regionId);
-      return CompletableFuture.completedFuture(Done.DONE);
-    }
+
     return sweep(regionId, folder);
   }
 
@@ -298,29 +295,25 @@ public final class ObjectFolders {
     folders.values().forEach(Folder::keepForSalvage);
   }
 
-  /** Gives true if that ends a time in which folders were to be deleted. */
-  public boolean putOffDeleting(boolean putsOff) {
-    putsOffDeleting = putsOff;
-    if (putsOff) {
+  /** Puts off what became due at a stamp or later. Gives true if whole folders may go now. */
+  public boolean pinFrom(long stamp) {
+    if (!due.pinFrom(stamp)) {
       return false;
     }
-    for (long regionId : unswept) {
+    for (long regionId : due.regionsWithUnpinnedObjects()) {
       Folder folder = folders.get(regionId);
       if (folder != null) {
         var _ = sweep(regionId, folder);
       }
     }
-    unswept.clear();
-    boolean keptFolders = hasKeptFolders;
-    hasKeptFolders = false;
-    return keptFolders;
+    return due.hasUnpinnedFolders();
   }
 
   private CompletableFuture<Done> sweep(long regionId, Folder folder) {
     return inTurn(
         folder,
         () -> {
-          List<ObjectName> garbage = folder.garbage();
+          List<ObjectName> garbage = due.unpinned(regionId, folder.garbage());
           garbage.forEach(name -> remove(folder, name));
           return garbage.isEmpty()
               ? CompletableFuture.completedFuture(Done.DONE)
@@ -339,11 +332,7 @@ public final class ObjectFolders {
    */
   public CompletableFuture<Done> deleteIfUnusedSince(long regionId, long moment) {
     Folder folder = folders.get(regionId);
-    if (folder == null || folder.lastUse > moment) {
-      return CompletableFuture.completedFuture(Done.DONE);
-    }
-    if (putsOffDeleting) {
-      hasKeptFolders = true;
+    if (folder == null || folder.lastUse > moment || due.isPinned(regionId)) {
       return CompletableFuture.completedFuture(Done.DONE);
     }
     long lastUse = folder.lastUse;
@@ -398,6 +387,7 @@ public final class ObjectFolders {
   private Folder use(long regionId) {
     Folder folder = folders.computeIfAbsent(regionId, _ -> new Folder());
     folder.lastUse = ++uses;
+    due.spare(regionId);
     return folder;
   }
 

@@ -3,20 +3,23 @@ package io.tallow.disk.upkeep;
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.wire.DiskRequest.Pin;
 import io.tallow.wire.runtime.Loop;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
- * Says whether this node puts off deleting, so that checkpoints can be copied. No safety rests on
- * that: a copy that misses something begins again. So pins end as soon as they cost too much.
+ * Says which deletions this node puts off, so that checkpoints can be copied. No safety rests on
+ * that: a copy that misses something takes a later checkpoint. So pins end when they cost too much.
  */
 final class Pins {
-  /** They end once so small a share of the free room has gone since the latest checkpoint. */
+  /** A pin ends once so small a share of the free room has gone since it last moved on. */
   private static final int SHARE_OF_ROOM = 16;
+
+  private record Held(Pin pin, long askedAt, long leastFreeBytes) {}
 
   private final Loop loop;
   private final DiskCondition condition;
-  private Pin asked = Pin.NONE;
-  private long askedAt;
-  private long leastFreeBytes;
+  private final Map<Pin.Holder, Held> held = new EnumMap<>(Pin.Holder.class);
 
   Pins(Loop loop, DiskCondition condition) {
     this.loop = loop;
@@ -24,25 +27,34 @@ final class Pins {
   }
 
   void take(Pin pin) {
-    if (pin.latest() != asked.latest()) {
-      leastFreeBytes = condition.freeBytes() - condition.freeBytes() / SHARE_OF_ROOM;
-    }
-    asked = pin;
-    askedAt = loop.nanoTime();
+    Held earlier = held.get(pin.holder());
+    long leastFreeBytes =
+        earlier != null && earlier.pin.objectsFrom() == pin.objectsFrom()
+            ? earlier.leastFreeBytes
+            : condition.freeBytes() - condition.freeBytes() / SHARE_OF_ROOM;
+    held.put(pin.holder(), new Held(pin, loop.nanoTime(), leastFreeBytes));
   }
 
-  boolean keepObjects() {
-    if (condition.freeBytes() < leastFreeBytes) {
-      // Deleting frees room, which must not begin the pins again.
-      leastFreeBytes = Long.MAX_VALUE;
-    }
-    return asked.latest() != 0
-        && loop.nanoTime() - askedAt < Pin.LASTS.toNanos()
-        && leastFreeBytes != Long.MAX_VALUE
-        && condition.hasRoomToSpare(0);
+  /** The lowest stamp at which an object's deletion is put off. */
+  long objectsFrom() {
+    return lowest(Pin::objectsFrom);
   }
 
-  boolean keepLogs() {
-    return asked.withLogs() && keepObjects();
+  long logsFrom() {
+    return lowest(Pin::logsFrom);
+  }
+
+  private long lowest(ToLongFunction<Pin> stamp) {
+    // Deleting frees room, which must not begin a pin again.
+    held.replaceAll((_, each) ->
+        condition.freeBytes() < each.leastFreeBytes
+            ? new Held(each.pin, each.askedAt, Long.MAX_VALUE)
+            : each);
+    return held.values().stream()
+        .filter(each -> loop.nanoTime() - each.askedAt < Pin.LASTS.toNanos())
+        .filter(each -> each.leastFreeBytes != Long.MAX_VALUE && condition.hasRoomToSpare(0))
+        .mapToLong(each -> stamp.applyAsLong(each.pin))
+        .min()
+        .orElse(Pin.NOTHING);
   }
 }

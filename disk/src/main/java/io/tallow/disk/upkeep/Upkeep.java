@@ -13,9 +13,9 @@ import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.DiskDuties.LogDuty;
 import io.tallow.wire.DiskDuties.RegionDuty;
-import io.tallow.wire.DiskRequest;
 import io.tallow.wire.DiskRequest.CompareFolders;
 import io.tallow.wire.DiskRequest.Listings;
+import io.tallow.wire.DiskRequest.Pin;
 import io.tallow.wire.Done;
 import io.tallow.wire.LogDuties;
 import io.tallow.wire.Metric;
@@ -26,10 +26,15 @@ import io.tallow.wire.fair.BackgroundBudget;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -46,6 +51,9 @@ public final class Upkeep {
 
   private static final Backoff BACKOFF = Backoff.doubling(RETRY_PAUSE, Duration.ofSeconds(4));
 
+  /** What the duties said of the logs, and the node's stamp as it heard that. */
+  private record Trim(long stamp, Map<Long, Long> beforeEntry, Set<Long> gone) {}
+
   private final Loop loop;
   private final NodeIdentity self;
   private final CoordinatorClient coordinator;
@@ -56,6 +64,8 @@ public final class Upkeep {
   private final StampFile stamp;
   private final BackgroundBudget budget;
   private final Pins pins;
+  private final Stamp heard;
+  private final Deque<Trim> dueTrims = new ArrayDeque<>();
   private final Scrubber scrubber;
   private final LogRepair logRepair;
   private final ObjectRepair objectRepair;
@@ -100,6 +110,7 @@ public final class Upkeep {
     this.folders = folders;
     this.stamp = stamp;
     this.pins = new Pins(loop, condition);
+    this.heard = environment.network().stamp();
     this.scrubber = new Scrubber(loop, environment.volume(), logs, folders, settings);
     HedgedReads reads = new HedgedReads(loop, environment.network());
     budget = new BackgroundBudget(loop);
@@ -118,7 +129,7 @@ public final class Upkeep {
     return budget.metric(Background.REPAIR);
   }
 
-  public Done pin(DiskRequest.Pin pin) {
+  public Done pin(Pin pin) {
     pins.take(pin);
     reviewPins();
     return Done.DONE;
@@ -126,16 +137,28 @@ public final class Upkeep {
 
   /** Call it about once a second. A drain ends only when the folders are gone. */
   public void reviewPins() {
-    if (folders.putOffDeleting(pins.keepObjects() && !isDraining)) {
+    if (folders.pinFrom(isDraining ? Pin.NOTHING : pins.objectsFrom())) {
       tendObjects();
     }
   }
 
   /** Pins give way long before the journal's budget would hold a writer back. */
-  private boolean keepsLogs() {
-    return pins.keepLogs()
-        && !isDraining
-        && logs.leases().stream().allMatch(lease -> logs.pressureOn(lease).urgentBefore() == 0);
+  private long logsPinnedFrom() {
+    long from = pins.logsFrom();
+    return from == Pin.NOTHING
+            || isDraining
+            || logs.leases().stream().anyMatch(lease -> logs.pressureOn(lease).urgentBefore() != 0)
+        ? Pin.NOTHING
+        : from;
+  }
+
+  private void trimUnpinnedLogs() {
+    long pinnedFrom = logsPinnedFrom();
+    while (!dueTrims.isEmpty() && dueTrims.getFirst().stamp < pinnedFrom) {
+      Trim trim = dueTrims.removeFirst();
+      trim.beforeEntry.forEach(logs::trim);
+      trim.gone.forEach(gate::forget);
+    }
   }
 
   public LogRepair logRepair() {
@@ -207,15 +230,13 @@ public final class Upkeep {
   /** Logs are trimmed on committed state only (S14). */
   private void applyLogDuties(List<Long> held, DiskDuties duties) {
     isDraining = duties.draining();
-    Set<Long> gone = new TreeSet<>();
-    if (!keepsLogs()) {
-      gone.addAll(held);
-      for (LogDuty log : duties.logs()) {
-        gone.remove(log.lease());
-        logs.trim(log.lease(), log.trimmedBefore());
-      }
+    var trim = new Trim(heard.index(), new TreeMap<>(), new TreeSet<>(held));
+    for (LogDuty log : duties.logs()) {
+      trim.gone.remove(log.lease());
+      trim.beforeEntry.put(log.lease(), log.trimmedBefore());
     }
-    gone.forEach(gate::forget);
+    dueTrims.add(trim);
+    trimUnpinnedLogs();
     gate.setDraining(duties.draining());
     gate.setMisplaced(
         duties.logs().stream()

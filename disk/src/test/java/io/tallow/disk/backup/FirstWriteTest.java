@@ -81,6 +81,11 @@ class FirstWriteTest {
     }
 
     @Override
+    public byte[] read(String file, int offset, int length, Parcel through) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public byte[] read(String file, Parcel through) throws IOException {
       byte[] bytes = inTurn().get(file);
       if (bytes == null) {

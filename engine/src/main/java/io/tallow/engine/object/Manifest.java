@@ -10,6 +10,7 @@ import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Mask;
 import io.tallow.engine.series.TimeSet;
 import io.tallow.model.FlushMark;
+import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
@@ -316,6 +317,12 @@ public final class Manifest {
 
   public Manifest withDigest(List<StoredObject> lastValues, int ofRuns) {
     return new Manifest(runs, lastValues, ofRuns, formerMinutes, sections, corrections, rollups);
+  }
+
+  /** Returns it with only the objects that have keys in a range. */
+  public Manifest within(KeyRange range) {
+    Predicate<Extent> isOwn = extent -> range.overlaps(extent.keys());
+    return keeping(isOwn).withEachRollup(each -> each.withBuckets(each.buckets().keeping(isOwn)));
   }
 
   /** Returns it with only some of its objects, and without the runs that have none left. */

@@ -40,6 +40,7 @@ public final class ConsoleEndpoints {
   private static final List<String> OWN_FILES =
       List.of(
           "api.js",
+          "archive.js",
           "chart.js",
           "cluster.js",
           "console.css",

@@ -1,6 +1,5 @@
 package io.tallow.gateway.endpoints;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.http.Endpoint;
@@ -17,7 +16,6 @@ import io.tallow.sql.api.Backend.Access;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest.Ticket;
 import io.tallow.wire.Operation;
-import io.tallow.wire.Reports;
 import io.tallow.wire.Reports.Procedure;
 import java.time.Duration;
 import java.util.List;
@@ -39,10 +37,12 @@ public final class ProcedureEndpoints {
 
   private final Router router;
   private final IdempotencyKeys keys;
+  private final BackupOperations backups;
 
   public ProcedureEndpoints(Router router, IdempotencyKeys keys) {
     this.router = router;
     this.keys = keys;
+    backups = new BackupOperations(router);
   }
 
   public void addTo(Endpoints endpoints) {
@@ -54,9 +54,12 @@ public final class ProcedureEndpoints {
             operation("/admin/nodes/drain", c -> new Operation.Drain(c.required("node"))),
             operation("/admin/nodes/undrain", c -> new Operation.Undrain(c.required("node"))),
             operation("/admin/nodes/remove", c -> new Operation.RemoveNode(c.required("node"))),
-            operation("/admin/backup", ProcedureEndpoints::backup),
-            laterOperation("/admin/restore", this::restore),
-            Endpoint.of("GET", "/admin/backups", this::backups),
+            operation("/admin/backup", backups::backup),
+            laterOperation("/admin/restore", backups::restore),
+            Endpoint.of("GET", "/admin/backups", this::listBackups),
+            operation("/admin/archive/start", backups::startArchive),
+            operation("/admin/archive/stop", _ -> backups.stopArchive()),
+            operation("/admin/archive/forget", backups::forgetHistory),
             operation("/admin/logs/force-seal", c -> new Operation.ForceSeal(c.number("lease"))),
             command(
                 "/admin/procedures/suspend",
@@ -117,82 +120,9 @@ public final class ProcedureEndpoints {
         });
   }
 
-  private static Operation backup(HttpCall call) {
-    boolean incremental = flag(call, "incremental");
-    int keep = count(call, "keep");
-    if (keep > 0 && !incremental) {
-      throw new TallowException(ErrorCode.INVALID_VALUE, "keep is for incremental backups");
-    }
-    return new Operation.Backup(databaseOrAll(call), call.required("folder"), incremental, keep);
-  }
-
-  private CompletableFuture<Operation> restore(HttpCall call) {
-    String database = databaseOrAll(call);
-    String folder = call.required("folder");
-    int number = count(call, "number");
-    Operation.Restore.Ttl ttl = ttlOf(call);
-    if (database != null) {
-      return CompletableFuture.completedFuture(
-          new Operation.Restore(database, folder, ttl, number, call.parameter("from")));
-    }
-    return backupsIn(folder)
-        .thenApply(all ->
-            all.backups().reversed().stream()
-                .filter(backup -> number == 0 || backup.number() == number)
-                .findFirst()
-                .<Operation>map(backup ->
-                    new Operation.RestoreAll(backup.databases(), folder, backup.number(), ttl))
-                .orElseThrow(() ->
-                    new TallowException(
-                        ErrorCode.INVALID_VALUE, "there is no such backup in " + folder)));
-  }
-
-  private CompletableFuture<Response> backups(HttpCall call) {
+  private CompletableFuture<Response> listBackups(HttpCall call) {
     call.principal().requireClusterAdmin();
-    return backupsIn(call.required("folder")).thenApply(all -> Response.json(200, all));
-  }
-
-  private CompletableFuture<Reports.Backups> backupsIn(String folder) {
-    // Long enough for a store that does not answer to be named as the cause.
-    return router.ask(new AdminRequest.ListBackups(folder), Duration.ofSeconds(25));
-  }
-
-  /** A forgotten parameter must not mean all databases. */
-  private static @Nullable String databaseOrAll(HttpCall call) {
-    if (!flag(call, "all")) {
-      return call.required("db");
-    }
-    if (call.parameter("db") != null || call.parameter("from") != null) {
-      throw new TallowException(ErrorCode.INVALID_VALUE, "all leaves no database to name");
-    }
-    return null;
-  }
-
-  private static boolean flag(HttpCall call, String name) {
-    return switch (requireNonNullElse(call.parameter(name), "false")) {
-      case "true" -> true;
-      case "false" -> false;
-      default ->
-          throw new TallowException(ErrorCode.INVALID_VALUE, name + " must be true or false");
-    };
-  }
-
-  /** Gives 0 if it is absent. */
-  private static int count(HttpCall call, String name) {
-    long value = call.number(name, 0);
-    if (call.parameter(name) != null && (value < 1 || value > Integer.MAX_VALUE)) {
-      throw new TallowException(ErrorCode.INVALID_VALUE, name + " must be at least 1");
-    }
-    return (int) value;
-  }
-
-  private static Operation.Restore.@Nullable Ttl ttlOf(HttpCall call) {
-    return switch (call.parameter("ttl")) {
-      case null -> null;
-      case "none" -> Operation.Restore.Ttl.NONE;
-      case "keep" -> Operation.Restore.Ttl.KEEP;
-      default -> throw new TallowException(ErrorCode.INVALID_VALUE, "ttl must be none or keep");
-    };
+    return backups.list(call.required("folder")).thenApply(all -> Response.json(200, all));
   }
 
   private static int statusOf(Procedure procedure) {

@@ -21,6 +21,7 @@ import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.wire.GatewayRequest.Queries;
 import io.tallow.wire.GatewayRequest.Query;
+import io.tallow.wire.Reports;
 import io.tallow.wire.Reports.DroppedTable;
 import io.tallow.wire.Reports.Failover;
 import io.tallow.wire.Reports.Lock;
@@ -142,6 +143,21 @@ final class SystemTables {
           new Field<>("regions", BIGINT, DroppedTable::regions),
           new Field<>("bytes", BIGINT, DroppedTable::bytes));
 
+  private static final List<Field<Reports.Archive>> ARCHIVE =
+      List.of(
+          new Field<>("folder", TEXT, Reports.Archive::folder),
+          new Field<>("history", TEXT, Reports.Archive::history),
+          new Field<>("keep_seconds", BIGINT, archive -> archive.keepMillis() / 1000),
+          new Field<>("recoverable_from", TIMESTAMP, archive -> timeOf(archive.fromMillis())),
+          new Field<>("recoverable_to", TIMESTAMP, archive -> timeOf(archive.toMillis())),
+          new Field<>("lag", DOUBLE, archive -> archive.lagMillis() / 1000.0),
+          new Field<>(
+              "other_claims",
+              TEXT,
+              archive ->
+                  archive.otherClaims().isEmpty() ? null : String.join(",", archive.otherClaims())),
+          new Field<>("activity", TEXT, Reports.Archive::activity),
+          new Field<>("error", TEXT, Reports.Archive::error));
   private static final List<Field<Moment>> TRAFFIC =
       List.of(
           new Field<>("time", TIMESTAMP, Moment::nanos),
@@ -190,6 +206,7 @@ final class SystemTables {
       case "procedures" ->
           reports.procedures().thenApply(all -> tabulate(PROCEDURES, all.procedures()));
       case "locks" -> reports.procedures(0).thenApply(all -> tabulate(LOCKS, all.locks()));
+      case "archive" -> reports.archive().thenApply(rows -> tabulate(ARCHIVE, rows));
       case "changes" -> new SessionReports(router, principal).changes();
       case "session_locks" -> new SessionReports(router, principal).locks();
       case "queries" ->
@@ -216,7 +233,7 @@ final class SystemTables {
                       + name
                       + " does not exist; there are nodes, regions, region_counts,"
                       + " tables, procedures, locks,"
-                      + " session_locks, changes, rollups, dropped_tables, failovers, queries, traffic and tenants"));
+                      + " session_locks, changes, rollups, dropped_tables, archive, failovers, queries, traffic and tenants"));
     };
   }
 

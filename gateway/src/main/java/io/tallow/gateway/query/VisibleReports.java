@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's reports, cut down to what one client may see. A tenant sees only its own. */
@@ -22,6 +23,15 @@ public record VisibleReports(Router router, Principal principal) {
   public CompletableFuture<List<Reports.Node>> nodes() {
     return principal.mayEverywhere(Access.READ)
         ? router.ask(new AdminRequest.ListNodes(), Router.PATIENCE).thenApply(Reports.Nodes::nodes)
+        : completedFuture(List.of());
+  }
+
+  /** Empty unless the archive runs. */
+  CompletableFuture<List<Reports.Archive>> archive() {
+    return sees(null)
+        ? router
+            .ask(new AdminRequest.ListNodes(true), Router.PATIENCE)
+            .thenApply(all -> Stream.ofNullable(all.archive()).toList())
         : completedFuture(List.of());
   }
 

@@ -10,6 +10,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
+import io.tallow.model.version.Feature;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.GatewayRequest;
@@ -163,6 +164,10 @@ public final class Router {
   /** Calls one node, once. */
   public <R> CompletableFuture<R> call(Address node, Request<R> request, Duration limit) {
     return network.call(node, request, limit);
+  }
+
+  public boolean isOn(Feature feature) {
+    return coordinator.isOn(feature);
   }
 
   public NodeIdentity self() {

@@ -1,5 +1,6 @@
 // Switches between views, and asks for a token when one is needed.
 
+import { archiveFeed } from "./archive.js";
 import { clusterFeed } from "./cluster.js";
 import { databasesFeed } from "./databases.js";
 import { byId, render } from "./dom.js";
@@ -16,7 +17,7 @@ import { tenantFeeds } from "./tenants.js";
 import { trafficFeed } from "./traffic.js";
 
 const VIEWS = {
-  overview: [clusterFeed, trafficFeed, latestFailoversFeed],
+  overview: [clusterFeed, trafficFeed, archiveFeed, latestFailoversFeed],
   failovers: [statusFeed, failoversFeed],
   queries: [statusFeed, queriesFeed],
   tenants: [statusFeed, ...tenantFeeds],

@@ -24,7 +24,9 @@ public enum Feature {
   DEPUTIES(6),
 
   /** A backup is one checkpoint, and a restore fills many tables at once. */
-  CHECKPOINTS(6);
+  CHECKPOINTS(6),
+  /** The cluster can write an archive, and restore from one. */
+  ARCHIVE(6);
 
   private final int since;
 

@@ -29,10 +29,10 @@ final class BackedUpRows implements RegionObjects {
   }
 
   /** Whether a plan for raw rows finds any. It completes on the loop. */
-  CompletableFuture<Boolean> hasAny(ObjectName manifest, ScanPlan plan) {
+  CompletableFuture<Boolean> hasAny(KeyRange range, ObjectName manifest, ScanPlan plan) {
     return services
         .engine()
-        .open(KeyRange.ALL, manifest, this)
+        .open(range, manifest, this)
         .thenComposeAsync(
             store -> {
               RegionStore.Snapshot pinned = store.pin();

@@ -3,12 +3,14 @@ package io.tallow.storage.backup;
 import io.tallow.disk.backup.BackupFolder;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.storage.config.HeapShare;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Services;
+import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.StorageRequest.RegionState;
@@ -42,6 +44,8 @@ public final class BackupCopies {
   private final Services services;
   private final CopyMemory memory;
   private final CheckpointExports checkpoints;
+  private final ArchiveExports toArchive;
+  private final ArchiveImports fromArchive;
   private final Map<Region, Checked> checked = new WeakHashMap<>();
   private final Map<Export, CompletableFuture<RegionRequest.Exported>> exports = new HashMap<>();
   private final Map<RegionRequest.Import, CompletableFuture<Done>> imports = new HashMap<>();
@@ -57,7 +61,20 @@ public final class BackupCopies {
             services.loop(),
             HeapShare.BACKUPS.of(services.config().heap()),
             services.engine()::displaceCaches);
-    checkpoints = new CheckpointExports(services, memory);
+    var turns = new RebuildTurns(services);
+    checkpoints = new CheckpointExports(services, memory, turns);
+    toArchive = new ArchiveExports(services, memory);
+    fromArchive = new ArchiveImports(services, memory, turns);
+  }
+
+  public CompletableFuture<?> handle(ArchiveRequest<?> request) {
+    return switch (request) {
+      case ArchiveRequest.ArchiveLog log -> toArchive.copy(log);
+      case ArchiveRequest.ArchiveRegions regions -> toArchive.copy(regions);
+      case ArchiveRequest.RecoverRegion recover -> fromArchive.recover(recover);
+      case ArchiveRequest.FindOldestArchived find -> fromArchive.findOldest(find);
+      case ArchiveRequest.SearchArchived search -> fromArchive.search(search);
+    };
   }
 
   public CompletableFuture<RegionRequest.Rebuilt> rebuild(RegionRequest.Rebuild request) {
@@ -127,7 +144,7 @@ public final class BackupCopies {
                               read(
                                   request.folder(),
                                   BackupFolder.objectFile(region.regionId(), object)))
-                      .hasAny(region.manifest(), request.plan()));
+                      .hasAny(KeyRange.ALL, region.manifest(), request.plan()));
     }
     return found;
   }

@@ -10,41 +10,30 @@ import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionRequest.Largest;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A storage node's part in the backup of a checkpoint. */
 final class CheckpointExports {
-  /** Each holds up to a memtable. They are counted by folder, so one that hangs stops no other. */
-  private static final int REBUILDS_A_FOLDER = 16;
-
   private static final Duration CHECK_LASTS = Duration.ofMillis(500);
 
   private record Check(String backupId, long at, CompletableFuture<Done> result) {}
 
   private record Rebuild(String backupId, long stamp, long regionId) {}
 
-  /** The rebuilds for one folder. */
-  private static final class Turns {
-    final Deque<CompletableFuture<Done>> waiting = new ArrayDeque<>();
-    int running;
-  }
-
   private final Services services;
   private final CopyMemory memory;
-  private final Map<String, Turns> turns = new HashMap<>();
+  private final RebuildTurns turns;
   private final Map<Rebuild, CompletableFuture<RegionRequest.Rebuilt>> rebuilds = new HashMap<>();
   private final Map<RegionRequest.ExportObjects, CompletableFuture<Largest>> exports =
       new HashMap<>();
   private @Nullable Check lastCheck;
 
-  CheckpointExports(Services services, CopyMemory memory) {
+  CheckpointExports(Services services, CopyMemory memory, RebuildTurns turns) {
+    this.turns = turns;
     this.services = services;
     this.memory = memory;
   }
@@ -54,7 +43,7 @@ final class CheckpointExports {
         rebuilds,
         new Rebuild(request.backupId(), request.region().stamp(), request.region().regionId()),
         () ->
-            inTurn(
+            turns.inTurn(
                 request.folder(),
                 () ->
                     CheckpointedRegion.rebuild(services, request.region())
@@ -138,32 +127,5 @@ final class CheckpointExports {
       lastCheck = new Check(backupId, now, folder.checkClaim(backupId));
     }
     return lastCheck.result;
-  }
-
-  private <R> CompletableFuture<R> inTurn(String folder, Supplier<CompletableFuture<R>> work) {
-    var turn = new CompletableFuture<Done>();
-    Turns ofFolder = turns.computeIfAbsent(folder, _ -> new Turns());
-    ofFolder.waiting.add(turn);
-    admit(folder, ofFolder);
-    return turn.thenComposeAsync(_ -> work.get(), services.loop())
-        .whenComplete((_, _) -> {
-          ofFolder.running--;
-          admit(folder, ofFolder);
-        });
-  }
-
-  /** Small regions go side by side. While the memtables are large, one goes at a time. */
-  private void admit(String folder, Turns ofFolder) {
-    int most =
-        services.engine().memtableBytes() < services.config().inheritanceLimit() / 2
-            ? REBUILDS_A_FOLDER
-            : 1;
-    while (ofFolder.running < most && !ofFolder.waiting.isEmpty()) {
-      ofFolder.running++;
-      ofFolder.waiting.remove().complete(Done.DONE);
-    }
-    if (ofFolder.running == 0) {
-      turns.remove(folder);
-    }
   }
 }

@@ -2,6 +2,7 @@ package io.tallow.storage.region;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.disk.SharedLog;
 import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.ErrorCode;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds a region as a checkpoint has it (S26), and flushes it into memory. Any storage node can
- * do that, since it only reads the disk nodes. The region's owner takes no part.
+ * do that, since it only reads the disk nodes or an archive. The region's owner takes no part.
  */
 public final class CheckpointedRegion implements RegionObjects {
   private static final int PAGE_BYTES = 1 << 20;
@@ -41,7 +42,38 @@ public final class CheckpointedRegion implements RegionObjects {
   /** A manifest with all of the region's rows, and those of its objects that no disk node has. */
   public record Flushed(RegionRequest.Exported contents, Map<ObjectName, byte[]> made) {}
 
+  /** Where a checkpoint's objects and log records are read. Its futures complete on the loop. */
+  public interface Origin {
+    CompletableFuture<byte[]> object(ObjectName name, int offset, int length);
+
+    /** The first records in what is left of the checkpoint's log with this number. */
+    CompletableFuture<SharedLog.Page> records(int log, LogSpan left);
+
+    /** Told of each stamp that decides whether a record counts. */
+    default void met(long stamp) {}
+  }
+
+  private record OnDisks(Services services, RegionCheckpoint source) implements Origin {
+    @Override
+    public CompletableFuture<byte[]> object(ObjectName name, int offset, int length) {
+      return lost(
+          services.objects().get(source.placement(), source.regionId(), name, offset, length));
+    }
+
+    @Override
+    public CompletableFuture<SharedLog.Page> records(int log, LogSpan left) {
+      return lost(services.log().read(source.regionId(), left, PAGE_BYTES));
+    }
+
+    /** The leader thus hears of a stamp that is ahead of its catalog. */
+    @Override
+    public void met(long stamp) {
+      services.network().stamp().hear(stamp);
+    }
+  }
+
   private final Services services;
+  private final Origin origin;
   private final RegionCheckpoint source;
   private final TableSchema withoutTtl;
   private final Map<ObjectName, byte[]> made = new TreeMap<>();
@@ -49,7 +81,8 @@ public final class CheckpointedRegion implements RegionObjects {
   private @Nullable ObjectName manifest;
   private boolean isDirty;
 
-  private CheckpointedRegion(Services services, RegionCheckpoint source) {
+  private CheckpointedRegion(Services services, RegionCheckpoint source, Origin origin) {
+    this.origin = origin;
     this.services = services;
     this.source = source;
     withoutTtl = source.schema().withEachExpiry(each -> each.withExpiry(0, each.expiredBefore()));
@@ -59,7 +92,12 @@ public final class CheckpointedRegion implements RegionObjects {
 
   /** Completes on the loop. It fails as {@link #lost} says if the disk nodes lack something. */
   public static CompletableFuture<Flushed> rebuild(Services services, RegionCheckpoint source) {
-    var region = new CheckpointedRegion(services, source);
+    return rebuild(services, source, new OnDisks(services, source));
+  }
+
+  public static CompletableFuture<Flushed> rebuild(
+      Services services, RegionCheckpoint source, Origin origin) {
+    var region = new CheckpointedRegion(services, source, origin);
     return services
         .loop()
         .adopt(services.engine().open(source.range(), source.manifest(), region))
@@ -77,8 +115,9 @@ public final class CheckpointedRegion implements RegionObjects {
 
   private CompletableFuture<Flushed> fill(RegionStore store) {
     CompletableFuture<Done> filled = settle(store);
-    for (LogSpan span : source.logs()) {
-      filled = filled.thenCompose(_ -> replay(store, span));
+    for (int i = 0; i < source.logs().size(); i++) {
+      int log = i;
+      filled = filled.thenCompose(_ -> replay(store, log, source.logs().get(log)));
     }
     byte[] rows = source.blockRows();
     return filled
@@ -104,29 +143,27 @@ public final class CheckpointedRegion implements RegionObjects {
     return run(store.settle(staged.getAsLong(), hasCommitted, source.nowNanos()));
   }
 
-  private CompletableFuture<Done> replay(RegionStore store, @Nullable LogSpan span) {
+  private CompletableFuture<Done> replay(RegionStore store, int log, @Nullable LogSpan span) {
     if (span == null) {
       return completedFuture(Done.DONE);
     }
-    return lost(services.log().read(source.regionId(), span, PAGE_BYTES))
+    return origin
+        .records(log, span)
         .thenCompose(page ->
             apply(
                     store,
                     page.payloads().stream().filter(payload -> belongs(span, payload)).toList())
                 .thenCompose(done -> crowdsOutWrites(store) ? flush(store) : completedFuture(done))
-                .thenCompose(_ -> replay(store, page.rest())));
+                .thenCompose(_ -> replay(store, log, page.rest())));
   }
 
-  /**
-   * An earlier owner's log had ended before the checkpoint, whatever its stamps say. Other stamps
-   * are passed on, so that the leader hears of one that is ahead of its catalog.
-   */
+  /** An earlier owner's log had ended before the checkpoint, whatever its stamps say. */
   private boolean belongs(LogSpan span, byte[] payload) {
     if (span.epoch() < source.epoch()) {
       return true;
     }
     long stamp = Change.stampOf(payload);
-    services.network().stamp().hear(stamp);
+    origin.met(stamp);
     return stamp < source.stamp();
   }
 
@@ -188,10 +225,7 @@ public final class CheckpointedRegion implements RegionObjects {
               return own != null
                   ? completedFuture(
                       Arrays.copyOfRange(own, offset, length < 0 ? own.length : offset + length))
-                  : lost(
-                      services
-                          .objects()
-                          .get(source.placement(), source.regionId(), name, offset, length));
+                  : origin.object(name, offset, length);
             },
             services.loop());
   }

@@ -7,6 +7,7 @@ import io.tallow.disk.LogWriter;
 import io.tallow.disk.SharedLog;
 import io.tallow.wire.Briefing.Rows;
 import io.tallow.wire.LogSpan;
+import io.tallow.wire.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -35,6 +36,11 @@ final class LogExcerptsTest {
       List<byte[]> batches = batches(epoch, first, end);
       long[] entries = batches.stream().mapToLong(batch -> batch[1]).toArray();
       return new Rows(epoch, first, end, entries, batches);
+    }
+
+    @Override
+    public CompletableFuture<Entries> readAll(List<Segment> segments, long first, long end) {
+      throw new UnsupportedOperationException();
     }
 
     @Override

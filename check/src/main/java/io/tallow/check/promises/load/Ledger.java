@@ -102,9 +102,9 @@ final class Ledger {
   }
 
   /** Records all that a copy of the database holds, as if read while the copy was being made. */
-  void readCopy(String copy, String table, long start, long end) throws IOException {
+  void readCopy(Gateways site, String copy, String table, long start, long end) throws IOException {
     int toRow = rowAt(end) + LedgerFormat.DEVICES;
-    Rows rows = gateways.execute(copy, format.query(table, Read.ALL_FARMS, 0, toRow, false));
+    Rows rows = site.execute(copy, format.query(table, Read.ALL_FARMS, 0, toRow, false));
     var call = new Call(start, end, 0, 200, false, "");
     recorder.add(new Read(call, false, table, Read.ALL_FARMS, 0, toRow, format.decode(rows)));
   }

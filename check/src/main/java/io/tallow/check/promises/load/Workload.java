@@ -162,9 +162,9 @@ public final class Workload {
   }
 
   /** Reads a restored backup of the database, which was taken between these times. */
-  public void readCopy(String copy, long start, long end) throws IOException {
+  public void readCopy(Gateways site, String copy, long start, long end) throws IOException {
     for (String table : tables()) {
-      ledger.readCopy(copy, table, start, end);
+      ledger.readCopy(site, copy, table, start, end);
     }
   }
 

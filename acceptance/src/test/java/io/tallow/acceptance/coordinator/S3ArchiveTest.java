@@ -1,0 +1,101 @@
+package io.tallow.acceptance.coordinator;
+
+import static io.tallow.acceptance.coordinator.Minio.SECRET;
+import static io.tallow.acceptance.coordinator.Minio.tallow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.acceptance.Relay;
+import io.tallow.bench.load.SingleServer;
+import io.tallow.client.Pause;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An archive in a real MinIO, written by one server and restored by another. */
+class S3ArchiveTest {
+  private static final String PLACE = "s3://archive/plant 1";
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+
+  @TempDir Path folder;
+
+  @Test
+  void aMistakeIsUndoneAndALostSiteComesBackElsewhere() throws Exception {
+    try (var minio = new Minio(folder);
+        var link = new Relay(URI.create(minio.endpoint));
+        var second = minio.start("second", link.url(), SECRET)) {
+      Instant between;
+      try (var first = minio.start("first", link.url(), SECRET)) {
+        assertThatThrownBy(() -> tallow(first, "archive", "start", "s3://absent/x"))
+            .hasMessageContaining("bucket does not exist");
+        first.client().execute(null, "CREATE DATABASE north");
+        first
+            .client()
+            .post("/admin/tokens/create?name=meters&db=north&right=write", new byte[0])
+            .orThrow();
+        write(first, 1);
+        first.client().post("/admin/flush?db=north", new byte[0]).orThrow();
+        tallow(first, "archive", "start", "--keep=14d", PLACE);
+        Pause.until("a round", LIMIT, () -> isTrue(first, "recoverable_to IS NOT NULL"));
+
+        link.cut();
+        write(first, 2);
+        between = Instant.now();
+        Pause.until(
+            "the outage to show",
+            LIMIT,
+            () -> isTrue(first, "lag > 12 AND error LIKE '%cannot be used%'"));
+        write(first, 3);
+        first.client().execute("north", "DELETE FROM t WHERE n > 1");
+        link.mend();
+        String delete =
+            first
+                .client()
+                .execute(
+                    null, "SELECT procedure_id FROM system.changes WHERE statement LIKE 'DELETE%'")
+                .text(0, 0);
+        tallow(first, "restore", "--db=undone", "--from=north", "--before=" + delete, PLACE);
+        assertThat(sum(first, "undone")).isEqualTo(6);
+        assertThat(isTrue(first, "lag < 12 AND keep_seconds = 14 * 86400")).isTrue();
+      }
+
+      assertThat(tallow(second, "backups", PLACE)).containsPattern("[0-9a-f]{12}.*(true|t) .*Z.*Z");
+      link.rewriteReplies(piece -> piece.replace("206 Partial Content", "403 Forbidden"));
+      assertThatThrownBy(() -> tallow(second, "restore", "--all", PLACE))
+          .hasMessageContainingAll("403", "plant 1/data/histories/");
+      link.rewriteReplies(piece -> piece);
+      tallow(second, "restore", "--all", PLACE);
+      tallow(second, "restore", "--db=earlier", "--from=north", "--at=" + between, PLACE);
+      assertThat(sum(second, "north")).isEqualTo(1);
+      assertThat(sum(second, "earlier")).isEqualTo(3);
+      assertThat(tallow(second, "tokens", "list")).contains("meters");
+
+      tallow(second, "archive", "start", PLACE);
+      Pause.until(
+          "the first site's claim", LIMIT, () -> isTrue(second, "other_claims IS NOT NULL"));
+      String claim =
+          second.client().execute(null, "SELECT other_claims FROM system.archive").text(0, 0);
+      tallow(second, "archive", "forget", claim, PLACE);
+      tallow(second, "archive", "stop");
+      assertThat(second.client().execute(null, "SELECT * FROM system.archive").size()).isZero();
+      assertThat(tallow(second, "backups", PLACE)).containsPattern(claim + ".* (false|f) ");
+    }
+  }
+
+  private static void write(SingleServer server, int n) throws IOException {
+    server.client().store("north", "t,farm=a n=" + n + "i " + n);
+  }
+
+  private static long sum(SingleServer server, String database) throws IOException {
+    return server.client().execute(database, "SELECT sum(n)::bigint FROM t").integer(0, 0);
+  }
+
+  private static boolean isTrue(SingleServer server, String condition) throws IOException {
+    return server.client().execute(null, "SELECT 1 FROM system.archive WHERE " + condition).size()
+        == 1;
+  }
+}

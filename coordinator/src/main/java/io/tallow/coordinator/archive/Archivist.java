@@ -1,0 +1,188 @@
+package io.tallow.coordinator.archive;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.coordinator.procedures.ArchivedTables;
+import io.tallow.coordinator.procedures.Parallel;
+import io.tallow.coordinator.replica.Committed;
+import io.tallow.coordinator.replica.Entry;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.disk.backup.ArchiveFolder;
+import io.tallow.wire.ArchiveState;
+import io.tallow.wire.ArchivistRequest;
+import io.tallow.wire.DiskRequest.Pin;
+import io.tallow.wire.Done;
+import io.tallow.wire.Role;
+import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator's part in the archive (S27). The <em>archivist</em> is the coordinator that the
+ * leader keeps asking to make {@link Rounds}, and is a follower if there is one. It works from the
+ * entries that it receives anyway, so the leader sends nothing for any region. Two archivists at
+ * once do no harm, since only one can commit each round.
+ */
+public final class Archivist {
+  /** Longer than an election, so that a new leader finds the work still under way. */
+  private static final Duration APPOINTMENT = Duration.ofSeconds(10);
+
+  private static final Duration RENEWAL = Pin.LASTS.dividedBy(10);
+  private static final Duration PIN_LIMIT = Duration.ofMillis(500);
+
+  private final Environment environment;
+  private final CoordinatorClient leader;
+  private final Supplier<Committed> committed;
+  private final RecentEntries recent;
+  private final ArchiveReader reader;
+  private @Nullable Rounds rounds;
+  private long appointedAt;
+  private long keptFromMillis;
+  private @Nullable CompletableFuture<Capture> wanted;
+
+  public Archivist(
+      Environment environment, CoordinatorClient leader, Supplier<Committed> committed) {
+    this.environment = environment;
+    this.leader = leader;
+    this.committed = committed;
+    recent = new RecentEntries(environment.loop());
+    reader = new ArchiveReader(environment.loop());
+  }
+
+  /** Applies an entry as {@link Committed#apply} does, and notes what the archive needs of it. */
+  public boolean apply(Entry entry, byte[] bytes, LongConsumer touched) {
+    Committed before = committed.get();
+    ArchiveState archive = before.cluster().archive();
+    if (entry.sequence() != before.sequence() + 1) {
+      return before.apply(entry, touched);
+    }
+    if (archive == null || !archive.isRunning()) {
+      recent.clear();
+      return before.apply(entry, touched);
+    }
+    CompletableFuture<Capture> waiting = wanted;
+    // Stamps count changes, so they cannot tell an entry without any from the one before it.
+    if (waiting != null && !entry.changes().isEmpty()) {
+      wanted = null;
+      Capture checkpoint = Capture.of(before, entry);
+      // By then the stamp of this process has risen.
+      loop().execute(() -> waiting.complete(checkpoint));
+    }
+    recent.apply(before, entry, bytes, touched);
+    return true;
+  }
+
+  /** The state has been replaced with a snapshot's. */
+  public void skippedEntries() {
+    recent.clear();
+  }
+
+  public CompletableFuture<?> handle(ArchivistRequest<?> request) {
+    return switch (request) {
+      case ArchivistRequest.RunRounds run -> completedFuture(appoint(run));
+      case ArchivistRequest.FindPoint find ->
+          new PointSearch(new ArchiveFolder(loop(), find.folder())).find(find.wish());
+      case ArchivistRequest.ReadArchivedHeader read ->
+          reader.read(read.folder(), read.point()).thenApply(ArchivedTables::header);
+      case ArchivistRequest.ReadArchivedTables read ->
+          reader
+              .read(read.folder(), read.point())
+              .thenApply(all -> all.tables(read.first(), read.end()));
+    };
+  }
+
+  private ArchivistRequest.Progress appoint(ArchivistRequest.RunRounds request) {
+    if (!isRunning(request.history())) {
+      return new ArchivistRequest.Progress(state().index(), 0, List.of(), "starting", null);
+    }
+    keptFromMillis = request.keptFromMillis();
+    Rounds present = rounds;
+    if (present == null || !runs(present)) {
+      present = new Rounds(this, archive());
+      rounds = present;
+      appointedAt = loop().nanoTime();
+      renewPins(present);
+      present.run();
+    }
+    appointedAt = loop().nanoTime();
+    return present.progress();
+  }
+
+  private boolean isRunning(String history) {
+    ArchiveState archive = state().archive();
+    return archive != null && archive.isRunning() && archive.history().equals(history);
+  }
+
+  /** Once this is false for some rounds, it stays so. */
+  boolean runs(Rounds some) {
+    if (some.equals(rounds)
+        && (!isRunning(some.history())
+            || loop().nanoTime() - appointedAt > APPOINTMENT.toNanos())) {
+      rounds = null;
+    }
+    return some.equals(rounds);
+  }
+
+  /** One that is deposed leaves the pins to its successor. */
+  private void renewPins(Rounds of) {
+    if (runs(of)) {
+      var _ = tellDisks(of.pin());
+      loop().schedule(RENEWAL, () -> renewPins(of));
+    } else if (!archive().isRunning()) {
+      var _ = tellDisks(new Pin(Pin.Holder.ARCHIVE, Pin.NOTHING, Pin.NOTHING));
+    }
+  }
+
+  /** A disk node that is away pins nothing. */
+  CompletableFuture<Done> tellDisks(Pin pin) {
+    return Parallel.each(
+        loop(),
+        state().nodes(Role.DISK).iterator(),
+        disk ->
+            network()
+                .call(disk.identity().address(), pin, PIN_LIMIT)
+                .exceptionally(_ -> Done.DONE));
+  }
+
+  /** The leader changes the catalog every second while the archive runs. */
+  CompletableFuture<Capture> nextCheckpoint() {
+    wanted = new CompletableFuture<>();
+    return wanted;
+  }
+
+  ClusterState state() {
+    return committed.get().cluster();
+  }
+
+  ArchiveState archive() {
+    return requireNonNull(state().archive());
+  }
+
+  RecentEntries recent() {
+    return recent;
+  }
+
+  long keptFromMillis() {
+    return keptFromMillis;
+  }
+
+  CoordinatorClient leader() {
+    return leader;
+  }
+
+  Loop loop() {
+    return environment.loop();
+  }
+
+  Network network() {
+    return environment.network();
+  }
+}

@@ -1,0 +1,282 @@
+package io.tallow.coordinator.archive;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.coordinator.archive.History.Chain;
+import io.tallow.coordinator.archive.History.Marker;
+import io.tallow.coordinator.procedures.Parallel;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.replica.Entry;
+import io.tallow.disk.backup.ArchiveFolder;
+import io.tallow.procedure.Event;
+import io.tallow.procedure.Undo;
+import io.tallow.wire.Archived.Point;
+import io.tallow.wire.Archived.Wish;
+import io.tallow.wire.Codec;
+import io.tallow.wire.Reports;
+import io.tallow.wire.runtime.Loop;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what an archive can restore, and the checkpoint that an operator means. */
+public record PointSearch(ArchiveFolder folder) {
+  /** The checkpoint, or else why one history does not have it. */
+  private record Answer(History history, @Nullable Point point, String lack) {}
+
+  private record Kept(History history, boolean isClaimed, List<Chain> chains) {
+    Answer at(long base, long round, long stamp) {
+      return new Answer(history, new Point(history.id(), base, round, stamp), "");
+    }
+
+    Answer lacks(String why) {
+      return new Answer(history, null, why);
+    }
+  }
+
+  public CompletableFuture<List<Reports.History>> list() {
+    return histories()
+        .thenCompose(all ->
+            Parallel.map(
+                loop(),
+                all,
+                each ->
+                    stretches(each)
+                        .thenApply(found ->
+                            new Reports.History(each.history.id(), each.isClaimed, found))));
+  }
+
+  private CompletableFuture<List<Reports.Stretch>> stretches(Kept kept) {
+    List<List<Chain>> unbroken = new ArrayList<>();
+    for (Chain chain : kept.chains) {
+      if (unbroken.isEmpty() || chain.followsAGap()) {
+        unbroken.add(new ArrayList<>());
+      }
+      unbroken.getLast().add(chain);
+    }
+    return Parallel.map(
+        loop(),
+        unbroken,
+        chains ->
+            kept.history
+                .lastMarker(chains.getLast())
+                .thenApply(last -> new Reports.Stretch(chains.getFirst().millis(), last.millis())));
+  }
+
+  /** Those that have a claim or a round. */
+  private CompletableFuture<List<Kept>> histories() {
+    return folder
+        .histories()
+        .thenCombine(folder.claims(), Map::entry)
+        .thenCompose(found ->
+            Parallel.map(
+                loop(),
+                Stream.concat(found.getKey().stream(), found.getValue().stream())
+                    .distinct()
+                    .sorted()
+                    .toList(),
+                id -> {
+                  var history = new History(folder, id);
+                  return history
+                      .chains()
+                      .thenApply(
+                          chains -> new Kept(history, found.getValue().contains(id), chains));
+                }))
+        .thenApply(
+            all -> all.stream().filter(each -> each.isClaimed || !each.chains.isEmpty()).toList());
+  }
+
+  CompletableFuture<Point> find(Wish wish) {
+    return histories()
+        .thenCompose(all -> {
+          List<Kept> meant =
+              all.stream()
+                  .filter(each -> !each.chains.isEmpty())
+                  .filter(
+                      each -> wish.history() == null || each.history.id().equals(wish.history()))
+                  .toList();
+          if (meant.isEmpty()) {
+            throw folder
+                .files()
+                .unusable(
+                    wish.history() == null
+                        ? "it holds no complete round of an archive"
+                        : "it has no rounds of history "
+                            + wish.history()
+                            + "; tallow backups lists them");
+          }
+          return Parallel.map(loop(), meant, each -> find(each, wish))
+              .thenApply(answers -> choose(meant, answers));
+        });
+  }
+
+  /** A forgotten history counts only if no claimed one has the checkpoint. */
+  private Point choose(List<Kept> histories, List<Answer> answers) {
+    List<Answer> found = answers.stream().filter(each -> each.point != null).toList();
+    List<Answer> claimed =
+        found.stream()
+            .filter(each ->
+                histories.stream()
+                    .anyMatch(kept -> kept.isClaimed && kept.history.equals(each.history)))
+            .toList();
+    List<Answer> best = claimed.isEmpty() ? found : claimed;
+    if (best.size() == 1) {
+      return requireNonNull(best.getFirst().point);
+    }
+    throw folder
+        .files()
+        .unusable(
+            best.isEmpty()
+                ? answers.stream()
+                    .map(each -> "history " + each.history.id() + " " + each.lack)
+                    .collect(Collectors.joining("; "))
+                : "it has the histories %s; tallow backups shows their times, and --history chooses one"
+                    .formatted(
+                        best.stream()
+                            .map(each -> each.history.id())
+                            .collect(Collectors.joining(" and "))));
+  }
+
+  private CompletableFuture<Answer> find(Kept kept, Wish wish) {
+    if (wish.atMillis() != null) {
+      return at(kept, wish.atMillis());
+    } else if (wish.beforeProcedure() != 0) {
+      return before(kept, wish.beforeProcedure());
+    }
+    return kept.history.lastMarker(kept.chains.getLast()).thenCompose(last -> own(kept, last));
+  }
+
+  private static CompletableFuture<Answer> own(Kept kept, Marker marker) {
+    return kept.history
+        .read(marker)
+        .thenApply(round -> kept.at(marker.chain().first(), round.number(), round.stamp()));
+  }
+
+  /** The first checkpoint from that time on, so that it has every write acknowledged by then. */
+  private static CompletableFuture<Answer> at(Kept kept, long millis) {
+    int count = (int) kept.chains.stream().takeWhile(each -> each.millis() <= millis).count();
+    if (count == 0) {
+      return completedFuture(kept.lacks("begins only at " + time(kept.chains.getFirst().millis())));
+    }
+    Chain chain = kept.chains.get(count - 1);
+    Optional<Chain> next = kept.chains.stream().skip(count).findFirst();
+    return markersWithNext(kept.history, chain, next)
+        .thenCompose(markers -> {
+          Optional<Marker> found =
+              markers.stream().filter(each -> each.millis() >= millis).findFirst();
+          if (found.isEmpty()) {
+            String last = time(markers.isEmpty() ? chain.millis() : markers.getLast().millis());
+            return completedFuture(
+                kept.lacks(
+                    next.map(later -> "has a gap from " + last + " to " + time(later.millis()))
+                        .orElse("reaches only to " + last)));
+          }
+          return found.get().round() == chain.first()
+              ? own(kept, found.get())
+              : kept.history
+                  .read(found.get())
+                  .thenApply(round ->
+                      kept.at(chain.first(), round.number(), firstStampFrom(round, millis)));
+        });
+  }
+
+  /** The first round of the next chain also ends this one, unless a gap lies between. */
+  private static CompletableFuture<List<Marker>> markersWithNext(
+      History history, Chain chain, Optional<Chain> next) {
+    Stream<Marker> last =
+        next.stream()
+            .filter(each -> !each.followsAGap())
+            .map(each -> new Marker(each, each.first(), each.millis()));
+    return history.markers(chain).thenApply(own -> Stream.concat(own.stream(), last).toList());
+  }
+
+  private static long firstStampFrom(Round round, long millis) {
+    long stamp = round.firstStamp();
+    for (byte[] bytes : round.entries()) {
+      Entry entry = Codec.decode(bytes, Entry.class);
+      if (!entry.changes().isEmpty() && entry.wallMillis() >= millis) {
+        break;
+      }
+      stamp += entry.changes().size();
+    }
+    return stamp;
+  }
+
+  private CompletableFuture<Answer> before(Kept kept, long procedure) {
+    int count =
+        (int) kept.chains.stream().takeWhile(each -> each.nextProcedure() <= procedure).count();
+    return count == 0
+        ? completedFuture(kept.lacks("begins only after the start of procedure " + procedure))
+        : before(kept, procedure, count - 1);
+  }
+
+  /** Searches the chain in which the procedure began, and then the later ones. */
+  private CompletableFuture<Answer> before(Kept kept, long procedure, int number) {
+    Chain chain = kept.chains.get(number);
+    Optional<Chain> next = kept.chains.stream().skip(number + 1L).findFirst();
+    CompletableFuture<Long> end =
+        next.isPresent()
+            ? completedFuture(next.get().first() + 1)
+            : kept.history.lastMarker(chain).thenApply(last -> last.round() + 1);
+    return end.thenCompose(until -> kept.history.rounds(chain.first(), until))
+        .thenCompose(rounds ->
+            loop()
+                .offload(() ->
+                    rounds.stream()
+                        .skip(1)
+                        .flatMap(round ->
+                            stampBeforeCommit(round, procedure).stream()
+                                .mapToObj(stamp -> kept.at(chain.first(), round.number(), stamp)))
+                        .findFirst()))
+        .thenCompose(found -> {
+          if (found.isPresent()) {
+            return completedFuture(found.get());
+          } else if (next.isEmpty()) {
+            return completedFuture(kept.lacks("ends before any commit of procedure " + procedure));
+          } else if (next.get().followsAGap()) {
+            return completedFuture(
+                kept.lacks(
+                    "has a gap until %s, in which procedure %d may have committed; use --at"
+                        .formatted(time(next.get().millis()), procedure)));
+          }
+          return before(kept, procedure, number + 1);
+        });
+  }
+
+  private static OptionalLong stampBeforeCommit(Round round, long procedure) {
+    long next = round.firstStamp();
+    long latest = next;
+    for (byte[] bytes : round.entries()) {
+      Entry entry = Codec.decode(bytes, Entry.class);
+      latest = entry.changes().isEmpty() ? latest : next;
+      if (entry.events().stream().anyMatch(event -> commits(event, procedure))) {
+        return OptionalLong.of(latest);
+      }
+      next += entry.changes().size();
+    }
+    return OptionalLong.empty();
+  }
+
+  private static boolean commits(Event<Task> event, long procedure) {
+    return (event instanceof Event.Finished<Task> finished && finished.id() == procedure)
+        || (event instanceof Event.Advanced<Task> advanced
+            && advanced.id() == procedure
+            && advanced.step().undo() instanceof Undo.Impossible);
+  }
+
+  private static String time(long millis) {
+    return Instant.ofEpochMilli(millis).toString();
+  }
+
+  private Loop loop() {
+    return folder.files().loop();
+  }
+}

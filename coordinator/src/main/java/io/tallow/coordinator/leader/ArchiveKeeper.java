@@ -1,0 +1,171 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.coordinator.procedures.ArchiveCalls;
+import io.tallow.coordinator.procedures.Restore;
+import io.tallow.coordinator.state.Change;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.ArchiveState;
+import io.tallow.wire.ArchivistRequest;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Done;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Reports;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's part in the archive (S27). It changes the catalog every second, so that each second
+ * has a checkpoint, keeps an archivist at work, and commits its rounds and floors.
+ */
+final class ArchiveKeeper {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final int MOST_STRIKES = 3;
+  private static final ArchivistRequest.Progress UNKNOWN =
+      new ArchivistRequest.Progress(0, 0, List.of(), "starting", null);
+
+  private final Workspace workspace;
+  private boolean isAwake;
+  private String history = "";
+  private ArchivistRequest.Progress progress = UNKNOWN;
+  private long publishedMillis;
+
+  /** It is passed over for as long as there is another. */
+  private @Nullable String failing;
+
+  private long indexAtLastCall;
+  private int strikes;
+
+  ArchiveKeeper(Workspace workspace) {
+    this.workspace = workspace;
+    workspace.context().takeArchivedTimeFrom(() -> publishedMillis);
+  }
+
+  /** Call it at the start of the term, and after each entry. */
+  void wake() {
+    ArchiveState archive = workspace.committed().cluster().archive();
+    if (!isAwake && archive != null && archive.isRunning()) {
+      isAwake = true;
+      workspace.term().soon(this::tend);
+    }
+  }
+
+  private void tend() {
+    ArchiveState archive = workspace.committed().cluster().archive();
+    if (archive == null || !archive.isRunning()) {
+      progress = UNKNOWN;
+      isAwake = false;
+      return;
+    }
+    workspace.term().schedule(PERIOD, this::tend);
+    if (!archive.history().equals(history)) {
+      history = archive.history();
+      progress = UNKNOWN;
+      publishedMillis = 0;
+    }
+    workspace.changeAtLeisure(new Change.CheckpointTaken());
+    List<NodeIdentity> helpers = new ArchiveCalls(workspace.context()).helpers();
+    NodeIdentity archivist =
+        helpers.stream()
+            .filter(each -> !each.name().equals(failing))
+            .findFirst()
+            .orElse(helpers.getFirst());
+    long expected = indexAtLastCall;
+    indexAtLastCall = workspace.committed().cluster().index();
+    workspace
+        .term()
+        .call(
+            archivist.address(),
+            new ArchivistRequest.RunRounds(history, keptFromMillis(archive)),
+            PERIOD,
+            (reply, _) -> {
+              if (reply != null && archive.history().equals(history)) {
+                progress = reply;
+                publishedMillis = Math.max(publishedMillis, reply.publishedMillis());
+              }
+              strikes = reply == null || reply.index() < expected ? strikes + 1 : 0;
+              if (strikes >= MOST_STRIKES) {
+                strikes = 0;
+                failing = archivist.name();
+              }
+            });
+  }
+
+  /** A clock that leaps ahead must not delete the archive, so a leap counts only after as long. */
+  private long keptFromMillis(ArchiveState archive) {
+    Duration keep = Duration.ofMillis(archive.keepMillis());
+    long settled = TimeUnit.NANOSECONDS.toMillis(workspace.clock().time().deletableNanos(keep));
+    return Math.min(settled, workspace.wallClockMillis()) - archive.keepMillis();
+  }
+
+  CompletableFuture<Done> commit(CoordinatorRequest.CommitRound request) {
+    ArchiveState.Head round = request.round();
+    ArchiveState archive = running(round.history());
+    if (!round.equals(archive.head())) {
+      if (round.round() != archive.nextRound()) {
+        throw new TallowException(ErrorCode.UNAVAILABLE, "another archivist has made this round");
+      }
+      long heard = workspace.term().environment().network().stamp().index();
+      if (Math.max(heard, request.highestStamp()) > workspace.state().index()) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            "a node has heard from a copy of this cluster that is further on, so a round could miss"
+                + " rows; keep the copy apart, stop all nodes at once, and start them");
+      }
+      workspace.change(new Change.ArchiveSet(archive.after(round)));
+    }
+    return workspace.answer(() -> Done.DONE);
+  }
+
+  CompletableFuture<CoordinatorRequest.Permit> raise(CoordinatorRequest.RaiseFloor request) {
+    ArchiveState archive = running(request.ownHistory());
+    ArchiveState.Floor floor = request.floor();
+    boolean granted =
+        workspace.ledger().unfinished().stream()
+            .map(procedure ->
+                procedure.step() instanceof Restore.Filling step ? step.job().point() : null)
+            .noneMatch(point ->
+                point != null
+                    && point.history().equals(floor.history())
+                    && point.base() < floor.round());
+    if (granted && floor.round() > archive.floorOf(floor.history()).round()) {
+      workspace.change(new Change.ArchiveSet(archive.with(floor)));
+    }
+    return workspace.answer(() -> new CoordinatorRequest.Permit(granted));
+  }
+
+  private ArchiveState running(String ownHistory) {
+    ArchiveState archive = workspace.state().archive();
+    if (archive == null || !archive.isRunning() || !archive.history().equals(ownHistory)) {
+      throw new TallowException(ErrorCode.UNAVAILABLE, "the cluster no longer writes that history");
+    }
+    return archive;
+  }
+
+  /** The lag is an age by the leader's own clock, so it grows whatever is away. */
+  Reports.@Nullable Archive report() {
+    ArchiveState archive = workspace.state().archive();
+    if (archive == null || !archive.isRunning()) {
+      return null;
+    }
+    boolean isCurrent = archive.history().equals(history);
+    ArchivistRequest.Progress latest = isCurrent ? progress : UNKNOWN;
+    ArchiveState.Head head = archive.head();
+    long to = head == null ? 0 : Math.max(head.previousMillis(), isCurrent ? publishedMillis : 0);
+    ArchiveState.Head last = head != null ? head : archive.origin();
+    long since = to != 0 ? to : last != null ? last.millis() : archive.startedAtMillis();
+    return new Reports.Archive(
+        archive.folder(),
+        archive.history(),
+        archive.keepMillis(),
+        to == 0 ? 0 : archive.floorOf(archive.history()).millis(),
+        to,
+        Math.max(0, workspace.wallClockMillis() - since),
+        latest.otherClaims(),
+        latest.activity(),
+        latest.error());
+  }
+}

@@ -1,0 +1,68 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Node;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.version.Feature;
+import io.tallow.wire.Archived;
+import io.tallow.wire.ArchivistRequest;
+import io.tallow.wire.Codec;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Has a follower read an archive's catalog, which may be as large as the leader's own. */
+public record ArchiveCalls(Context context) {
+  /** The step then asks again, and joins the read that it has begun. */
+  private static final Duration LIMIT = Duration.ofSeconds(20);
+
+  /** The followers that are up, in a steady order, and then the leader itself. */
+  public List<NodeIdentity> helpers() {
+    NodeIdentity self = context.config().self();
+    Stream<NodeIdentity> followers =
+        context.state().nodes(Role.COORDINATOR).stream()
+            .filter(
+                node -> !node.name().equals(self.name()) && context.liveness().isUp(node.name()))
+            .map(Node::identity)
+            .sorted(Comparator.comparing(NodeIdentity::name));
+    return Stream.concat(followers, Stream.of(self)).toList();
+  }
+
+  public CompletableFuture<Archived.Found> describe(String folder, Archived.Wish wish) {
+    return find(folder, wish)
+        .thenCompose(point ->
+            header(folder, point).thenApply(header -> new Archived.Found(point, header.names())));
+  }
+
+  CompletableFuture<Archived.Point> find(String folder, Archived.Wish wish) {
+    return ask(new ArchivistRequest.FindPoint(folder, wish));
+  }
+
+  CompletableFuture<BackupIndex.Header> header(String folder, Archived.Point point) {
+    return ask(new ArchivistRequest.ReadArchivedHeader(folder, point))
+        .thenApply(bytes -> Codec.decode(bytes, BackupIndex.Header.class));
+  }
+
+  CompletableFuture<List<BackupIndex.TableCopy>> tables(
+      String folder, Archived.Point point, int first, int end) {
+    return ask(new ArchivistRequest.ReadArchivedTables(folder, point, first, end))
+        .thenCompose(bytes ->
+            context
+                .environment()
+                .loop()
+                .offload(() -> List.of(Codec.decode(bytes, BackupIndex.TableCopy[].class))));
+  }
+
+  private <R> CompletableFuture<R> ask(ArchivistRequest<R> request) {
+    if (!Feature.ARCHIVE.isOn(context.state().version())) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          "an archive needs a later cluster version; run `tallow cluster version --turn-on` first");
+    }
+    return context.environment().network().call(helpers().getFirst().address(), request, LIMIT);
+  }
+}

@@ -1,0 +1,185 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.disk.backup.ArchiveFolder;
+import io.tallow.disk.backup.BackupFolder;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.version.Since;
+import io.tallow.procedure.Lock;
+import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Submission;
+import io.tallow.wire.ArchiveState;
+import io.tallow.wire.Done;
+import io.tallow.wire.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Starts and stops the archive, and forgets histories. The rounds themselves are no procedures. */
+public sealed interface ChangeArchive extends Task {
+  Duration LEAST_KEEP = Duration.ofMinutes(1);
+
+  static Submission<Task> of(Operation.StartArchive request) {
+    return submission("start_archive", request.folder(), new Plan(request));
+  }
+
+  static Submission<Task> of(Operation.ForgetHistory request) {
+    return submission(
+        "forget_history", request.history() + " in " + request.folder(), new Forget(request));
+  }
+
+  /** It takes no lock, so that a folder which hangs cannot keep it waiting. */
+  static Submission<Task> stop() {
+    return Submission.system("stop_archive", "the cluster", List.of(), new Stop());
+  }
+
+  private static Submission<Task> submission(String type, String subject, Task first) {
+    return new Submission<>(type, subject, "", null, List.of(Lock.exclusive("archive")), first);
+  }
+
+  /** For a cluster that may be a copy (S17), or has lost changes. Another may share its past. */
+  static Optional<Change> newHistory(Context context) {
+    return Optional.ofNullable(context.state().archive())
+        .map(archive ->
+            new Change.ArchiveSet(archive.forked(ArchiveFolder.newHistory(context.random()))));
+  }
+
+  /** The cluster's archive, running or not, if it is in this folder. */
+  static Optional<ArchiveState> in(Context context, String folder) {
+    return Optional.ofNullable(context.state().archive())
+        .filter(archive ->
+            BackupFolder.plainName(archive.folder()).equals(BackupFolder.plainName(folder)));
+  }
+
+  @Since(6)
+  record Plan(Operation.StartArchive request) implements ChangeArchive, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      String path = request.folder();
+      ArchiveState present = context.state().archive();
+      if (request.keepMillis() < LEAST_KEEP.toMillis()) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE, "an archive must be kept for a minute at least");
+      }
+      if (present != null && present.isRunning() && in(context, path).isEmpty()) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            "the cluster already archives to "
+                + present.folder()
+                + "; run tallow archive stop first");
+      }
+      return inFolder(
+          context,
+          path,
+          folder -> folder.reserve().thenCompose(_ -> folder.claims()),
+          claims ->
+              in(context, path)
+                  .filter(own -> own.head() == null || claims.contains(own.history()))
+                  .map(own -> context.done(start(context, own, request)))
+                  .orElseGet(() ->
+                      context.next(
+                          new Claim(request, ArchiveFolder.newHistory(context.random())))));
+    }
+  }
+
+  @Since(6)
+  record Claim(Operation.StartArchive request, String history)
+      implements ChangeArchive, Reversible {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return inFolder(
+          context,
+          request.folder(),
+          folder -> folder.claim(history),
+          _ ->
+              context.done(
+                  start(context, ArchiveState.stopped(request.folder(), history), request)));
+    }
+
+    @Override
+    public Task rollback() {
+      return new Unclaim(request.folder(), history);
+    }
+  }
+
+  /** A claim that cannot be removed shows in the status of the next archive there. */
+  @Since(6)
+  record Unclaim(String path, String history) implements ChangeArchive, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return inFolder(
+          context,
+          path,
+          folder ->
+              context
+                  .folders()
+                  .leavingItIfSlow(folder.files(), folder.forget(history))
+                  .exceptionally(_ -> Done.DONE),
+          _ -> context.done());
+    }
+  }
+
+  @Since(6)
+  record Stop() implements ChangeArchive, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      ArchiveState archive = context.state().archive();
+      return archive == null
+          ? context.done()
+          : context.done(new Change.ArchiveSet(archive.stopped()));
+    }
+  }
+
+  @Since(6)
+  record Forget(Operation.ForgetHistory request) implements ChangeArchive, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      String history = request.history();
+      if (in(context, request.folder())
+          .filter(own -> own.isRunning() && own.history().equals(history))
+          .isPresent()) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            "this cluster is writing history " + history + "; run tallow archive stop first");
+      }
+      return inFolder(
+          context,
+          request.folder(),
+          folder ->
+              folder
+                  .claims()
+                  .thenCombine(
+                      folder.histories(),
+                      (claims, all) -> claims.contains(history) || all.contains(history))
+                  .thenCompose(isKnown -> {
+                    if (!isKnown) {
+                      throw folder
+                          .files()
+                          .unusable("it has no history " + history + "; tallow backups lists them");
+                    }
+                    return folder.forget(history);
+                  }),
+          _ -> context.done());
+    }
+  }
+
+  private static Change start(
+      Context context, ArchiveState archive, Operation.StartArchive request) {
+    return new Change.ArchiveSet(
+        archive.running(request.keepMillis(), TimeUnit.NANOSECONDS.toMillis(context.wallNanos())));
+  }
+
+  private static <R> Outcome<Task, Change> inFolder(
+      Context context,
+      String path,
+      Function<ArchiveFolder, CompletableFuture<R>> work,
+      Function<R, Outcome<Task, Change>> then) {
+    FolderCalls calls = context.folders();
+    return calls.call(
+        path, index -> calls.forAWhile(path, work.apply(new ArchiveFolder(index.folder()))), then);
+  }
+}

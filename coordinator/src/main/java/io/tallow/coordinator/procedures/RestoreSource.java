@@ -1,0 +1,121 @@
+package io.tallow.coordinator.procedures;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.disk.backup.ArchiveFolder;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Result;
+import io.tallow.wire.ArchiveState;
+import io.tallow.wire.Archived;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a restore is made from.
+ *
+ * @param point null for a backup
+ */
+record RestoreSource(BackupIndex.Header header, Archived.@Nullable Point point) {
+  /** A round comes every few seconds, so a wait for it that is longer has no end in sight. */
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+
+  record Search(Context context, String folder) {
+    /** Goes on with a backup, or with a checkpoint if the folder is an archive. */
+    Outcome<Task, Change> find(
+        int number,
+        Archived.@Nullable Wish wish,
+        Function<RestoreSource, Outcome<Task, Change>> then) {
+      if (wish != null && isYetToBeArchived(wish)) {
+        return context.waitForNodes("the archive's next round");
+      }
+      FolderCalls calls = context.folders();
+      return calls.call(
+          folder,
+          index ->
+              calls.forAWhile(
+                  folder,
+                  new ArchiveFolder(index.folder())
+                      .isArchive()
+                      .thenCompose(isArchive ->
+                          isArchive
+                              ? findCheckpoint(index, number, wish)
+                              : findBackup(index, number, wish))),
+          found -> then.apply(aboveFloor(found)));
+    }
+
+    Outcome<Task, Change> read(
+        int number,
+        Archived.@Nullable Point point,
+        Function<RestoreSource, Outcome<Task, Change>> then) {
+      return context
+          .folders()
+          .call(
+              folder,
+              index -> point == null ? findBackup(index, number, null) : read(point),
+              found -> then.apply(aboveFloor(found)));
+    }
+
+    private static CompletableFuture<RestoreSource> findBackup(
+        BackupIndex index, int number, Archived.@Nullable Wish wish) {
+      if (wish != null) {
+        throw index
+            .folder()
+            .unusable("it is no archive, so --at, --before and --history do not apply");
+      }
+      return index.readHeader(number).thenApply(header -> new RestoreSource(header, null));
+    }
+
+    private CompletableFuture<RestoreSource> findCheckpoint(
+        BackupIndex index, int number, Archived.@Nullable Wish wish) {
+      if (number != 0) {
+        throw index.folder().unusable("it is an archive, so use --at in place of --number");
+      }
+      return new ArchiveCalls(context)
+          .find(folder, requireNonNullElse(wish, Archived.Wish.LATEST))
+          .thenCompose(this::read);
+    }
+
+    private CompletableFuture<RestoreSource> read(Archived.Point point) {
+      return new ArchiveCalls(context)
+          .header(folder, point)
+          .thenApply(header -> new RestoreSource(header, point));
+    }
+
+    /** One who has just made a mistake should not have to try twice. */
+    private boolean isYetToBeArchived(Archived.Wish wish) {
+      ArchiveState.Head head =
+          ChangeArchive.in(context, folder)
+              .filter(ArchiveState::isRunning)
+              .map(ArchiveState::head)
+              .orElse(null);
+      long now = TimeUnit.NANOSECONDS.toMillis(context.wallNanos());
+      Result ended = context.resultOf(wish.beforeProcedure());
+      long wanted =
+          requireNonNullElse(wish.atMillis(), ended == null ? 0 : ended.finishedAtMillis());
+      return head != null
+          && now - head.millis() < LONGEST_WAIT.toMillis()
+          && wanted <= now
+          && wanted > context.archivedMillis();
+    }
+
+    /** From here on the floor cannot pass it (S28). */
+    private RestoreSource aboveFloor(RestoreSource found) {
+      ArchiveState archive = context.state().archive();
+      Archived.Point point = found.point;
+      if (archive != null
+          && point != null
+          && point.base() < archive.floorOf(point.history()).round()) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            "that moment has passed the archive's keep, and is being deleted; choose a later one");
+      }
+      return found;
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.tallow.disk.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallow.wire.Archived.Place;
+import io.tallow.wire.Done;
+import io.tallow.wire.runtime.Loop;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+
+/**
+ * The files of an archive (S27). Each cluster writes only into its own history. No name is ever
+ * used for other bytes, so a write or a deletion that arrives late does no harm.
+ *
+ * <pre>
+ * claims/HISTORY
+ * histories/HISTORY/files/HUNDRED/ROUND-RANDOM
+ * histories/HISTORY/chains/CHAIN/MARKER
+ * histories/HISTORY/floors/ROUND
+ * </pre>
+ */
+public record ArchiveFolder(BackupFolder files) {
+  private static final String CLAIMS = "claims";
+  private static final String HISTORIES = "histories";
+  private static final int ROUNDS_A_FOLDER = 100;
+  private static final Pattern HISTORY = Pattern.compile("[0-9a-f]{12}");
+
+  public ArchiveFolder(Loop loop, String path) {
+    this(new BackupFolder(loop, path));
+  }
+
+  public static String newHistory(RandomGenerator random) {
+    return HexFormat.of().toHexDigits(random.nextLong(), 12);
+  }
+
+  public CompletableFuture<Boolean> isArchive() {
+    return files.list("").thenApply(names -> names.contains(CLAIMS) || names.contains(HISTORIES));
+  }
+
+  /** Makes the folder if it is missing, and fails if it holds anything but an archive. */
+  public CompletableFuture<Done> reserve() {
+    return files.reserveFor(Set.of(CLAIMS, HISTORIES));
+  }
+
+  public CompletableFuture<Done> claim(String history) {
+    return files.write(CLAIMS + "/" + history, history.getBytes(UTF_8));
+  }
+
+  public CompletableFuture<Done> forget(String history) {
+    return files.delete(List.of(CLAIMS + "/" + history));
+  }
+
+  public CompletableFuture<List<String>> claims() {
+    return historiesIn(CLAIMS);
+  }
+
+  /** Gives all claims. It fails unless the history has one. */
+  public CompletableFuture<List<String>> requireClaim(String history) {
+    return claims()
+        .thenApply(claims -> {
+          if (!claims.contains(history)) {
+            throw files.unusable(
+                ("%s/%s is missing: the folder is not the same on all nodes, was emptied, or this"
+                        + " history was forgotten; mend that, or run tallow archive start again")
+                    .formatted(CLAIMS, history));
+          }
+          return claims;
+        });
+  }
+
+  /** Those that have any file. */
+  public CompletableFuture<List<String>> histories() {
+    return historiesIn(HISTORIES);
+  }
+
+  private CompletableFuture<List<String>> historiesIn(String folder) {
+    return files
+        .list(folder)
+        .thenApply(names -> names.stream().filter(HISTORY.asMatchPredicate()).sorted().toList());
+  }
+
+  public static String filesOf(String history) {
+    return HISTORIES + "/" + history + "/files";
+  }
+
+  public static String chainsOf(String history) {
+    return HISTORIES + "/" + history + "/chains";
+  }
+
+  public static String floorsOf(String history) {
+    return HISTORIES + "/" + history + "/floors";
+  }
+
+  /** The first round whose files lie in a subfolder of {@link #filesOf}. */
+  public static long firstRoundIn(long subfolder) {
+    return subfolder * ROUNDS_A_FOLDER;
+  }
+
+  public String newFile(String history, long round) {
+    return "%s/%s/%s-%x"
+        .formatted(
+            filesOf(history), round / ROUNDS_A_FOLDER, round, files.loop().random().nextLong());
+  }
+
+  public CompletableFuture<byte[]> read(Place place) {
+    return read(place, new Parcel());
+  }
+
+  public CompletableFuture<byte[]> read(Place place, Parcel through) {
+    return files
+        .read(place.file(), place.offset(), place.length(), through)
+        .thenApply(bytes -> verified(place, bytes));
+  }
+
+  public byte[] verified(Place place, byte[] bytes) {
+    if (bytes.length != place.length()
+        || BackupFolder.checksum(bytes, bytes.length) != place.checksum()) {
+      throw files.unusable(place.file() + " is damaged");
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,449 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.coordinator.state.Region;
+import io.tallow.procedure.Failure;
+import io.tallow.simulation.CheckpointsUnderFaultsTest.Fault;
+import io.tallow.wire.ArchiveRequest;
+import io.tallow.wire.Archived.Wish;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Operation.Restore.Ttl;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.Reports;
+import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.simulated.Machine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The continuous archive: its moments, its lag, its pins and its histories (S27, S28). */
+final class ArchiveTest extends SqlStage {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
+  @TempDir Path root;
+  private StageArchive archive;
+  private int copies;
+
+  @Test
+  void everyMomentComesBackThoughItsObjectsAndLogsAreLongGone() {
+    run(NO_WINDOW, tableWithTtl("none"));
+    start(Duration.ofDays(1));
+    Map<Wish, Long> sums = new LinkedHashMap<>();
+    for (int i = 0; i < 12; i++) {
+      run(
+          days(10 * i + 1, 10 * i + 10),
+          i % 4 == 3 ? "TRUNCATE t PURGE" : "UPDATE t SET n = n + 1");
+      run(days(500 + i, 500 + i));
+      if (i % 5 == 1) {
+        stage.run(new Operation.SplitRegion(regions().getFirst().id()));
+      }
+      sums.put(archive.moment(), sum());
+      stage.world.runFor(Duration.ofSeconds(7L * i + 15));
+    }
+    run("DROP DATABASE south");
+    awaitUpkeep();
+    sums.forEach((moment, sum) -> assertThat(sumAt(moment)).isEqualTo(sum));
+    assertThat(archive.histories()).singleElement().matches(each -> each.stretches().size() == 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE t SET n = 0 WHERE n > 1, publish, , 1",
+    "UPDATE t SET n = 0 WHERE n > 1, publish, STAGES_ARE_ALWAYS_DISCARDED, 55",
+    "'ALTER TABLE t ADD m BIGINT; INSERT INTO t VALUES (now(), ''b'', 5, 5)', store_rows, , 60",
+    "'ALTER TABLE t ADD m BIGINT; INSERT INTO t VALUES (now(), ''b'', 5, 5)', store_rows, BLOCKS_ROWS_ARE_NOT_STORED_AGAIN, 55"
+  })
+  void itHoldsAllOfAStatementThatHasCommittedAndReachedNoRegion(
+      String statement, String step, Fault fault, long sum) {
+    begin(Duration.ofDays(1));
+    if (fault != null) {
+      stage.cluster.rewriteStorageRequests(fault::plantIn);
+    }
+    var release =
+        stage.cluster.holdStorageRequests(request ->
+            request instanceof RegionRequest.SettleCorrection
+                || request instanceof StorageRequest.Write);
+    var _ = client.sql(DATABASE, statement);
+    stage.until(
+        "its commit",
+        () ->
+            stage.ledger().unfinished().stream().anyMatch(each -> each.step().name().equals(step)));
+    Wish moment = archive.moment();
+    release.complete(null);
+    assertThat(sumAt(moment)).isEqualTo(sum);
+  }
+
+  @Test
+  void anyHostMayFailWithoutAGap() {
+    begin(Duration.ofDays(1));
+    Map<Wish, Long> sums = new LinkedHashMap<>();
+    long worst = 0;
+    for (String host : stage.cluster.hosts()) {
+      stage
+          .cluster
+          .onHost(host)
+          .forEach(machine -> stage.killForAWhile(machine, Duration.ofSeconds(20)));
+      run(days(100 + sums.size(), 100 + sums.size()));
+      sums.put(archive.moment(), sum());
+      for (int second = 0; second < 40; second++) {
+        stage.world.runFor(Duration.ofSeconds(1));
+        worst = Math.max(worst, archive.report().lagMillis());
+      }
+    }
+    assertThat(worst).isLessThan(25_000);
+    assertThat(archive.histories()).singleElement().matches(each -> each.stretches().size() == 1);
+    sums.forEach((moment, sum) -> assertThat(sumAt(moment)).isEqualTo(sum));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 8})
+  void whileTheFolderIsAwayTheLagGrowsAndAfterFiveMinutesThePinsEnd(int minutes)
+      throws IOException {
+    begin(Duration.ofDays(1));
+    run(
+        "CREATE TABLE u (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)",
+        "INSERT INTO u VALUES (now(), 1)");
+    awaitUpkeep();
+    Set<Long> ofU = regions("u").stream().map(Region::id).collect(Collectors.toSet());
+    Path away = Files.move(archive.folder(), root.resolve("away"));
+    run("DROP TABLE u PURGE", days(11, 20));
+    Wish meanwhile = archive.moment();
+    run(days(21, 30));
+    stage.world.runFor(Duration.ofMinutes(minutes));
+    assertThat(archive.report().lagMillis()).isGreaterThan(minutes * 60_000L);
+    assertThat(archive.report().error()).contains(archive.folder().toString());
+    assertThat(holdObjectsOf(ofU)).isEqualTo(minutes < 5);
+
+    Files.move(away, archive.folder());
+    archive.awaitRound();
+    assertThat(archive.report().lagMillis()).isLessThan(5000);
+    assertThat(archive.report().error()).isNull();
+    assertThat(sumAt(null)).isEqualTo(465);
+    if (minutes < 5) {
+      assertThat(sumAt(meanwhile)).isEqualTo(210);
+    } else {
+      assertThat(errorAt(meanwhile)).contains("has a gap from");
+      assertThat(archive.histories().getFirst().stretches()).hasSize(2);
+    }
+    awaitUpkeep();
+    assertThat(holdObjectsOf(ofU)).isFalse();
+  }
+
+  @Test
+  void disksThatRunShortGiveUpTheirPinsAndTheArchiveLeavesAGap() {
+    begin(Duration.ofDays(1));
+    var release = stage.cluster.holdStorageRequests(ArchiveRequest.class::isInstance);
+    run(days(11, 20));
+    awaitUpkeep();
+    Wish meanwhile = archive.moment();
+    Set<Long> former = regions().stream().map(Region::id).collect(Collectors.toSet());
+    run("TRUNCATE t PURGE", days(1, 3));
+    awaitUpkeep();
+    assertThat(holdObjectsOf(former)).isTrue();
+    fillDisks();
+    assertThat(holdObjectsOf(former)).isFalse();
+    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(1L << 40));
+    release.complete(null);
+    archive.awaitRound();
+    assertThat(sumAt(null)).isEqualTo(6);
+    assertThat(errorAt(meanwhile)).contains("has a gap from");
+  }
+
+  @Test
+  void aFileThatIsMissingOrDamagedIsNamedAndNeverGivesFewerRows() throws IOException {
+    begin(Duration.ofDays(1));
+    awaitUpkeep();
+    run(days(11, 20));
+    Wish moment = archive.moment();
+    run(days(21, 30));
+    archive.awaitRound();
+    archive.awaitRound();
+    archive.stop();
+    int named = 0;
+    for (Path file : archive.files()) {
+      byte[] sound = Files.readAllBytes(file);
+      for (boolean isMissing : List.of(true, false)) {
+        if (isMissing) {
+          Files.delete(file);
+        } else {
+          Files.write(file, new byte[sound.length]);
+        }
+        // Coordinators and storage nodes keep what they have read for a while.
+        stage.world.runFor(Duration.ofSeconds(61));
+        String error = errorAt(moment);
+        if (error.isEmpty()) {
+          assertThat(sumIn("copy" + copies)).as("without %s", file).isEqualTo(210);
+          client.decide(DATABASE, "DROP DATABASE copy" + copies);
+        } else {
+          String name = file.getFileName().toString();
+          assertThat(error)
+              .containsAnyOf(
+                  name,
+                  "the marker of round " + name.substring(0, name.indexOf('-')) + " is missing");
+          assertThat(stage.state().catalog().findDatabase("copy" + copies)).isNull();
+          named++;
+        }
+        Files.write(file, sound);
+      }
+    }
+    assertThat(named).isGreaterThan(20);
+  }
+
+  @Test
+  void aRestoreAsksAboutRowsThatHaveExpiredSinceThoughOnlyTheLogHadThem() {
+    run(tableWithTtl("30 seconds"));
+    start(Duration.ofDays(1));
+    run("INSERT INTO t VALUES (now(), 'a', 7)");
+    Wish moment = archive.moment();
+    awaitUpkeep();
+    assertThat(archive.tryRestore("copy", DATABASE, moment, null)).contains("have passed its TTL");
+    assertThat(sumAt(moment)).isEqualTo(7);
+  }
+
+  @Test
+  void momentsThatItLacksAreRefused() {
+    begin(Duration.ofDays(1));
+    long now = archive.moment().atMillis();
+    assertThat(errorAt(new Wish(null, now - 60_000, 0))).contains("begins only at");
+    assertThat(errorAt(new Wish(null, now + 600_000, 0))).contains("reaches only to");
+    assertThat(errorAt(new Wish(null, null, 1))).contains("begins only after");
+    assertThat(errorAt(new Wish(null, null, 99_999))).contains("ends before any commit");
+    assertThat(errorAt(new Wish("0123456789ab", null, 0))).contains("no rounds of history");
+
+    archive.stop();
+    run("DELETE FROM t WHERE n > 1");
+    long delete = stage.state().history().all().getLast().procedureId();
+    start(Duration.ofDays(1));
+    assertThat(errorAt(new Wish(null, null, delete))).contains("has a gap until");
+    assertThat(sumAt(null)).isEqualTo(1);
+  }
+
+  @Test
+  void itSharesNoFolderWithOtherFiles() throws IOException {
+    run(tableWithTtl("none"));
+    String backups = root.resolve("backups").toString();
+    assertThat(stage.run(new Operation.Backup(DATABASE, backups)).failure()).isNull();
+    assertThat(stage.run(new Operation.StartArchive(backups, 60_000)).failure().message())
+        .contains("neither empty nor an archive");
+    assertThat(
+            new StageArchive(stage, Path.of(backups))
+                .tryRestore("copy", DATABASE, Wish.LATEST, null))
+        .contains("no archive");
+    start(MINUTE);
+    assertThat(
+            stage
+                .run(new Operation.Backup(DATABASE, archive.folder().toString()))
+                .failure()
+                .message())
+        .contains("not empty");
+    assertThat(
+            stage
+                .run(new Operation.StartArchive(root.resolve("other").toString(), 60_000))
+                .failure()
+                .message())
+        .contains("already archives to");
+    assertThat(root.resolve("other")).doesNotExist();
+  }
+
+  @Test
+  void pruningKeepsWhatTheKeptMomentsNeedAndTheFolderStopsGrowing() {
+    begin(Duration.ofMinutes(2));
+    Wish first = archive.moment();
+    Deque<Map.Entry<Wish, Long>> sums = new ArrayDeque<>();
+    List<Integer> files = new ArrayList<>();
+    run(
+        "CREATE TABLE idle (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)",
+        "INSERT INTO idle VALUES (now(), 1)");
+    for (int i = 0; i < 30; i++) {
+      run(days(11, 20 + i), "DELETE FROM t WHERE n > " + (15 + i));
+      if (i % 10 == 4) {
+        stage.run(new Operation.SplitRegion(regions().getLast().id()));
+      }
+      sums.add(Map.entry(archive.moment(), sum()));
+      stage.world.runFor(Duration.ofSeconds(25));
+      files.add(archive.files().size());
+      if (sums.size() > 3) {
+        var oldest = sums.remove();
+        assertThat(sumAt(oldest.getKey())).isEqualTo(oldest.getValue());
+        assertThat(client.decide("copy" + copies, "SELECT n FROM idle").rows().rows()).hasSize(1);
+        run("DROP DATABASE copy" + copies);
+      }
+    }
+    assertThat(errorAt(first)).contains("begins only at");
+    assertThat(archive.report().error()).isNull();
+    assertThat(archive.report().toMillis() - archive.report().fromMillis())
+        .isBetween(105_000L, 220_000L);
+    assertThat(Collections.max(files.subList(20, 30)))
+        .isLessThan(Collections.max(files.subList(5, 12)) * 3 / 2);
+  }
+
+  @Test
+  void theFloorWaitsForARunningRestore() {
+    begin(MINUTE);
+    Wish moment = archive.moment();
+    run("TRUNCATE t PURGE");
+    archive.awaitRound();
+    var release = stage.cluster.holdStorageRequests(ArchiveRequest.RecoverRegion.class::isInstance);
+    long id =
+        stage
+            .await(
+                stage.start(
+                    new Operation.Restore(
+                        "copy", archive.folder().toString(), Ttl.NONE, 0, DATABASE, moment)))
+            .id();
+    stage.world.runFor(Duration.ofMinutes(5));
+    release.complete(null);
+    stage.until("the restore", () -> stage.ledger().result(id) != null);
+    assertThat(stage.ledger().result(id).failure()).isNull();
+    assertThat(sumIn("copy")).isEqualTo(55);
+    stage.world.runFor(Duration.ofMinutes(2));
+    assertThat(errorAt(moment)).contains("begins only at");
+  }
+
+  @Test
+  void aClockThatLeapsAheadPrunesNothing() {
+    begin(Duration.ofMinutes(10));
+    long from = archive.report().fromMillis();
+    stage.cluster.machines().forEach(machine -> machine.shiftWallClock(Duration.ofDays(365)));
+    stage.world.runFor(Duration.ofMinutes(6));
+    assertThat(archive.report().fromMillis()).isEqualTo(from);
+    assertThat(sumAt(new Wish(null, from, 0))).isEqualTo(55);
+  }
+
+  @Test
+  void afterABlackoutANewHistoryBorrowsTheObjectsAndPrunesOnlyOnceTheOldIsForgotten() {
+    begin(MINUTE);
+    awaitUpkeep();
+    String old = archive.history();
+    Wish before = archive.moment();
+    archive.awaitRound();
+    List<Machine> others = new ArrayList<>(stage.cluster.machines());
+    others.removeAll(stage.cluster.machines(Role.COORDINATOR));
+    RebootedCoordinatorsTest.reboot(stage, others);
+    stage.world.runFor(Duration.ofMinutes(4));
+    assertThat(archive.history()).isNotEqualTo(old);
+    assertThat(archive.report().otherClaims()).containsExactly(old);
+    assertThat(errorAt(null)).contains(old, archive.history(), "--history");
+    assertThat(sumAt(before)).isEqualTo(55);
+    assertThat(forget(archive.history())).contains("is writing");
+    assertThat(forget("0123456789ab")).contains("no history");
+
+    assertThat(forget(old)).isEmpty();
+    stage.world.runFor(Duration.ofMinutes(3));
+    assertThat(archive.histories())
+        .extracting(Reports.History::id)
+        .containsExactly(archive.history());
+    assertThat(archive.files()).anyMatch(file -> file.toString().contains(old + "/files"));
+    assertThat(sumAt(null)).isEqualTo(55);
+  }
+
+  @Test
+  void anotherClustersClaimStopsPruningAndAForgottenClusterSaysSo() {
+    begin(MINUTE);
+    Wish early = new Wish(archive.history(), archive.moment().atMillis(), 0);
+    var second = StageArchive.start(new Stage(2), archive.folder());
+    stage.world.runFor(Duration.ofMinutes(4));
+    assertThat(archive.report().otherClaims()).containsExactly(second.history());
+    assertThat(sumAt(early)).isEqualTo(55);
+
+    assertThat(forget(second.history())).isEmpty();
+    second.stage().world.runFor(Duration.ofSeconds(15));
+    assertThat(second.report().error()).contains("tallow archive start again");
+    stage.world.runFor(Duration.ofMinutes(2));
+    assertThat(errorAt(early)).contains("begins only at");
+    assertThat(sumAt(null)).isEqualTo(55);
+  }
+
+  @Test
+  void aStampFromAnotherHistoryHoldsUpTheRounds() {
+    begin(Duration.ofDays(1));
+    long ahead = stage.state().index() + 100_000;
+    stage.stamps.committedElsewhere(ahead);
+    stage.cluster.machines(Role.STORAGE).forEach(node -> node.stamp().hear(ahead));
+    run(days(11, 20));
+    stage.world.runFor(Duration.ofSeconds(30));
+    assertThat(archive.report().error()).contains("a copy of this cluster");
+    stage.cluster.machines().forEach(Machine::kill);
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    archive.awaitRound();
+    assertThat(sumAt(archive.latest())).isEqualTo(210);
+  }
+
+  @Test
+  void atVersion5ItIsRefused() {
+    Stage older = Stage.heldAtVersion(5);
+    assertThatThrownBy(() -> older.run(new Operation.StartArchive(root.toString(), 60_000)))
+        .hasMessageContaining("needs cluster version 6");
+  }
+
+  private void begin(Duration keep) {
+    run(NO_WINDOW, tableWithTtl("none"), days(1, 10));
+    start(keep);
+  }
+
+  private void start(Duration keep) {
+    archive = StageArchive.start(stage, root.resolve("archive"), keep);
+  }
+
+  private String forget(String history) {
+    Failure failure =
+        stage.run(new Operation.ForgetHistory(archive.folder().toString(), history)).failure();
+    return failure == null ? "" : failure.message();
+  }
+
+  private String errorAt(Wish moment) {
+    return archive.tryRestore("copy" + ++copies, DATABASE, moment, Ttl.NONE);
+  }
+
+  private long sumAt(Wish moment) {
+    assertThat(errorAt(moment)).isEmpty();
+    return sumIn("copy" + copies);
+  }
+
+  private long sum() {
+    return sumIn(DATABASE);
+  }
+
+  private long sumIn(String database) {
+    TextClient.Answer answer = client.decide(database, "SELECT coalesce(sum(n), 0)::bigint FROM t");
+    assertThat(answer.error()).isEmpty();
+    return (Long) answer.rows().rows().getFirst().getFirst();
+  }
+
+  private List<Region> regions() {
+    return regions("t");
+  }
+
+  private List<Region> regions(String table) {
+    var catalog = stage.state().catalog();
+    return stage
+        .state()
+        .regions()
+        .ofTable(catalog.findTable(catalog.database(DATABASE).id(), table).id());
+  }
+
+  private boolean holdObjectsOf(Set<Long> regionIds) {
+    return stage.cluster.machines(Role.DISK).stream()
+        .flatMap(disk -> disk.volume().paths().stream())
+        .anyMatch(path ->
+            regionIds.stream().anyMatch(id -> path.matches("objects/(.*/)?0*" + id + "/.+")));
+  }
+}

@@ -1,0 +1,101 @@
+package io.tallow.wire;
+
+import io.tallow.model.version.Since;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the coordinators agree on about the cluster's archive (S27).
+ *
+ * @param history names the folder of this cluster's rounds
+ * @param head its latest round, or null before the first
+ * @param origin where the cluster's rounds ended before it began this history
+ */
+@Since(6)
+public record ArchiveState(
+    String folder,
+    String history,
+    long keepMillis,
+    boolean isRunning,
+    long startedAtMillis,
+    @Nullable Head head,
+    @Nullable Head origin,
+    List<Floor> floors) {
+  /**
+   * A round that has committed. Rounds count up from 1 in each history.
+   *
+   * @param sequence that of the last Raft entry in its checkpoint
+   * @param chain the name of its chain's folder
+   * @param file what its marker names
+   * @param previousMillis the moment of the round before it, whose marker is known to be written
+   */
+  @Since(6)
+  public record Head(
+      String history,
+      long round,
+      long stamp,
+      long sequence,
+      long millis,
+      String chain,
+      String file,
+      long previousMillis) {}
+
+  /** The oldest round of a history that is kept, and its moment. */
+  @Since(6)
+  public record Floor(String history, long round, long millis) {}
+
+  public static ArchiveState stopped(String folder, String history) {
+    return new ArchiveState(folder, history, 0, false, 0, null, null, List.of());
+  }
+
+  public ArchiveState running(long keep, long nowMillis) {
+    return new ArchiveState(
+        folder, history, keep, true, isRunning ? startedAtMillis : nowMillis, head, origin, floors);
+  }
+
+  public ArchiveState stopped() {
+    return new ArchiveState(folder, history, keepMillis, false, 0, head, origin, floors);
+  }
+
+  /** For a cluster that may no longer be the only one with its past. */
+  public ArchiveState forked(String newHistory) {
+    return new ArchiveState(
+        folder,
+        newHistory,
+        keepMillis,
+        isRunning,
+        startedAtMillis,
+        null,
+        head == null ? origin : head,
+        floors);
+  }
+
+  public ArchiveState after(Head next) {
+    var later =
+        new ArchiveState(
+            folder, history, keepMillis, isRunning, startedAtMillis, next, null, floors);
+    return head == null ? later.with(new Floor(history, next.round, next.millis)) : later;
+  }
+
+  public ArchiveState with(Floor floor) {
+    List<Floor> raised =
+        Stream.concat(
+                floors.stream().filter(each -> !each.history.equals(floor.history)),
+                Stream.of(floor))
+            .toList();
+    return new ArchiveState(
+        folder, history, keepMillis, isRunning, startedAtMillis, head, origin, raised);
+  }
+
+  public Floor floorOf(String anyHistory) {
+    return floors.stream()
+        .filter(each -> each.history.equals(anyHistory))
+        .findAny()
+        .orElse(new Floor(anyHistory, 0, 0));
+  }
+
+  public long nextRound() {
+    return head == null ? 1 : head.round + 1;
+  }
+}

@@ -1,0 +1,69 @@
+package io.tallow.wire;
+
+import io.tallow.model.ObjectName;
+import io.tallow.model.version.Since;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Where things lie in an archive (S27). These records are stored there, and sent between nodes. */
+public final class Archived {
+  private Archived() {}
+
+  /** Some bytes of a file. Files are never changed, and their names are never used again. */
+  @Since(6)
+  public record Place(String file, int offset, int length, int checksum) {}
+
+  /** Where one manifest of a region lies, and every object that it names. */
+  @Since(6)
+  public record Listing(List<Item> items) {}
+
+  @Since(6)
+  public record Item(ObjectName name, Place place) {}
+
+  /** One manifest of a region, and the place of its {@link Listing}. */
+  @Since(6)
+  public record Stored(long regionId, ObjectName manifest, Place listing) {}
+
+  /**
+   * The records of consecutive log entries, without those that were withdrawn.
+   *
+   * @param directory says where each region's records lie in the same file
+   */
+  @Since(6)
+  public record LogPiece(
+      long lease, long firstEntry, long endEntry, long highestStamp, Place directory) {}
+
+  /**
+   * One checkpoint in an archive.
+   *
+   * @param base the round whose whole catalog it builds on
+   * @param round the first that holds all of it
+   */
+  @Since(6)
+  public record Point(String history, long base, long round, long stamp) {}
+
+  /**
+   * The checkpoint that an operator asks for. Without a time or a procedure it is the latest.
+   *
+   * @param history null unless several could be meant
+   * @param beforeProcedure the id of one whose commit it precedes, or 0
+   */
+  @Since(6)
+  public record Wish(@Nullable String history, @Nullable Long atMillis, long beforeProcedure) {
+    public static final Wish LATEST = new Wish(null, null, 0);
+  }
+
+  /** A checkpoint, and the names of its databases. */
+  @Since(6)
+  public record Found(Point point, List<String> databases) {}
+
+  /**
+   * All that it takes to rebuild a region from an archive.
+   *
+   * @param listing null if it has no manifest
+   * @param pieces for each of the checkpoint's logs, those that cover it, in order
+   */
+  @Since(6)
+  public record Region(
+      RegionCheckpoint checkpoint, @Nullable Place listing, List<List<LogPiece>> pieces) {}
+}

@@ -1,0 +1,48 @@
+package io.tallow.wire;
+
+import io.tallow.model.version.Since;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader has another coordinator do for it, so that archives cost the leader little. */
+public sealed interface ArchivistRequest<R> extends Request<R> {
+  @Override
+  default boolean bulk() {
+    return !(this instanceof RunRounds);
+  }
+
+  /**
+   * Makes the receiver the archivist for the next few seconds.
+   *
+   * @param keptFromMillis earlier checkpoints may be deleted
+   */
+  @Since(6)
+  record RunRounds(String history, long keptFromMillis) implements ArchivistRequest<Progress> {}
+
+  /**
+   * How the archivist is doing.
+   *
+   * @param index that of its catalog
+   * @param publishedMillis the moment of the latest round that it has published, or 0
+   */
+  @Since(6)
+  record Progress(
+      long index,
+      long publishedMillis,
+      List<String> otherClaims,
+      String activity,
+      @Nullable String error) {}
+
+  @Since(6)
+  record FindPoint(String folder, Archived.Wish wish) implements ArchivistRequest<Archived.Point> {}
+
+  /** Gives a checkpoint's databases and tokens, encoded as the header of a backup. */
+  @Since(6)
+  record ReadArchivedHeader(String folder, Archived.Point point)
+      implements ArchivistRequest<byte[]> {}
+
+  /** Gives its tables from number {@code first} up to {@code end}, encoded as a backup's. */
+  @Since(6)
+  record ReadArchivedTables(String folder, Archived.Point point, int first, int end)
+      implements ArchivistRequest<byte[]> {}
+}

@@ -11,9 +11,9 @@ import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
-import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
+import io.tallow.sql.api.ReadBackend;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.api.WaitingRows;
@@ -131,7 +131,7 @@ public final class Execution {
     return backend().scan(table, plan, use);
   }
 
-  Backend backend() {
+  ReadBackend backend() {
     return session.backend();
   }
 

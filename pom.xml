@@ -16,6 +16,7 @@
     <module>engine</module>
     <module>storage</module>
     <module>sql</module>
+    <module>influxql</module>
     <module>gateway</module>
     <module>client</module>
     <module>transfer</module>
@@ -80,6 +81,11 @@
       <dependency>
         <groupId>io.tallow</groupId>
         <artifactId>tallow-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallow</groupId>
+        <artifactId>tallow-influxql</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -18,6 +18,10 @@
       <artifactId>tallow-sql</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-influxql</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>

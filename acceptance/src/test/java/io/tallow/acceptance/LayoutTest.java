@@ -10,6 +10,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.tallow.cli.Tallow;
+import io.tallow.sql.SqlEngine;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Session;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +32,8 @@ class LayoutTest {
           entry("sql", Set.of("model")),
           entry("coordinator", Set.of("model", "procedure", "wire", "disk")),
           entry("storage", Set.of("model", "wire", "disk", "engine")),
-          entry("gateway", Set.of("model", "wire", "sql")),
+          entry("influxql", Set.of("model", "sql")),
+          entry("gateway", Set.of("model", "wire", "sql", "influxql")),
           entry("client", Set.of("model", "sql")),
           entry("transfer", Set.of("model", "wire", "sql", "gateway", "client")),
           entry("check", Set.of("client")),
@@ -105,6 +109,17 @@ class LayoutTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(allOf("check"), allOf("bench"), allOf("transfer"))
+        .check(SOURCE);
+  }
+
+  @Test
+  void influxQlCanOnlyRead() {
+    noClasses()
+        .that()
+        .resideInAPackage(allOf("influxql"))
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Backend.class, Session.class, SqlEngine.class)
         .check(SOURCE);
   }
 

@@ -114,7 +114,7 @@ public final class Gateway {
 
     new WriteEndpoints(router.loop(), writer, workers, latencies).addTo(endpoints);
     new HandshakeEndpoints(this::wantsClients).addTo(endpoints);
-    new InfluxQlEndpoint(router).addTo(endpoints);
+    new InfluxQlEndpoint(router, engine, backends).addTo(endpoints);
     var keys = new IdempotencyKeys(config.keepResults());
     new SqlEndpoint(engine, backends, keys).addTo(endpoints);
     new FlushEndpoints(router).addTo(endpoints);

@@ -193,7 +193,7 @@ class GatewayHttpTest extends GatewayOnPorts {
 
     assertError(post("/write?db=absent", text("m v=1")), 404, "database not found");
     assertError(post("/write", text("m v=1")), 400, "'db' is missing");
-    assertError(post("/write?db=north&rp=weekly", text("m v=1")), 400, "retention policy");
+    assertError(post("/write?db=north&rp=weekly", text("m v=1")), 404, "north/weekly");
     assertError(post("/write?db=north&precision=days", text("m v=1")), 400, "precision");
     assertError(post("/write?db=north", text("m v=1\nm v=")), 400, "line 2");
     assertError(post("/write?db=north", text("m v=1"), "Content-Encoding", "gzip"), 400, "gzip");

@@ -29,6 +29,7 @@ import io.tallow.sql.plan.PlanText;
 import io.tallow.sql.plan.TimesRead;
 import io.tallow.sql.run.Draining;
 import io.tallow.sql.run.Execution;
+import io.tallow.sql.run.ReadAhead;
 import io.tallow.sql.syntax.NamesUsed;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Statement;
@@ -187,11 +188,21 @@ final class Queries {
   }
 
   private CompletableFuture<Result> run(Context context, Planning planning) {
+    return run(context, planning, execution -> execution::next);
+  }
+
+  /** See {@link Reads#run}. */
+  CompletableFuture<Result> runPlan(Context context, Function<Tables, Planned> planning) {
+    return run(context, (_, tables) -> planning.apply(tables), ReadAhead::new);
+  }
+
+  private CompletableFuture<Result> run(
+      Context context, Planning planning, Function<Execution, Pages> reading) {
     return withExecution(
         context,
         planning,
         (planned, execution) -> {
-          Pages pages = execution::next;
+          Pages pages = reading.apply(execution);
           // Rows have left by then, so it is too late to start again.
           Pages rest =
               () ->

@@ -142,6 +142,11 @@ public final class SqlEngine {
         });
   }
 
+  /** Opens a session's tables to a language that makes its own plans. */
+  public Reads reads(Session session) {
+    return new Reads(queries, session);
+  }
+
   /** The statements of a text, at least one. They hold no state and can be run many times. */
   public CompletableFuture<List<Statement>> parse(Session session, String sql) {
     QueryText text = templates.cut(sql);

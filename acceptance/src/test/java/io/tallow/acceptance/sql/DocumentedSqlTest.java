@@ -24,7 +24,6 @@ class DocumentedSqlTest {
     "queries.md, 15",
     "schema-design.md, 5",
     "grafana.md, 5",
-    "from-influxdb.md, 2",
     "corrections.md, 8",
     "rollups.md, 4",
     "expiry.md, 1",

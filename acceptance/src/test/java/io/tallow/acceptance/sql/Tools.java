@@ -22,7 +22,7 @@ public final class Tools {
   private Tools() {}
 
   /** Installs packages from npm, and returns the folder that has them. */
-  static Path nodeModules(String... packages) throws IOException {
+  public static Path nodeModules(String... packages) throws IOException {
     Path folder = Files.createDirectories(Path.of("target", "npm", packages[0]).toAbsolutePath());
     if (!Files.exists(folder.resolve("package-lock.json"))) {
       var install =
@@ -41,7 +41,7 @@ public final class Tools {
     return folder.resolve("node_modules");
   }
 
-  static Path require(String program, String debianPackage) throws IOException {
+  public static Path require(String program, String debianPackage) throws IOException {
     List<Path> folders = new ArrayList<>();
     Stream.of(System.getenv("PATH").split(":", -1)).map(Path::of).forEach(folders::add);
     if (Files.isDirectory(DEBIAN_POSTGRES)) {

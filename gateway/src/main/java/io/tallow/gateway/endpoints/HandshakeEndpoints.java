@@ -8,8 +8,8 @@ import java.util.function.BooleanSupplier;
 
 /** What InfluxDB's clients call before they write. */
 public final class HandshakeEndpoints {
-  /** The InfluxDB release whose write API this is. Some clients choose their paths by it. */
-  private static final String API_VERSION = "1.8.10";
+  /** The InfluxDB release whose API this is. Some clients choose their paths by it. */
+  static final String API_VERSION = "1.8.10";
 
   private final BooleanSupplier healthy;
 

@@ -1,115 +1,174 @@
 package io.tallow.gateway.endpoints;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
 import io.tallow.gateway.http.HttpCall;
+import io.tallow.gateway.http.HttpRefusal;
 import io.tallow.gateway.http.HttpServer;
 import io.tallow.gateway.http.Response;
-import io.tallow.gateway.routing.ChangeDelivery;
-import io.tallow.gateway.routing.Deadline;
-import io.tallow.gateway.routing.EarlyTicket;
+import io.tallow.gateway.query.Backends;
 import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Principal;
+import io.tallow.influxql.Databases;
+import io.tallow.influxql.Reply;
+import io.tallow.influxql.Request;
+import io.tallow.influxql.syntax.Statement.ChangeDatabase;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
+import io.tallow.sql.SqlEngine;
+import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Backend.Access;
-import io.tallow.wire.Author;
-import io.tallow.wire.Token;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.api.SqlLimits;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The statements of InfluxQL that Telegraf and loaders send before they write. */
+/** InfluxDB's {@code /query}. A request is one statement to the door, the limits and cancels. */
 public final class InfluxQlEndpoint {
-  private static final Pattern STATEMENT =
-      Pattern.compile(
-          "(?i)\\s*(?:SHOW\\s+DATABASES|(?<verb>CREATE|DROP)\\s+DATABASE\\s+"
-              + "(?:\"(?<quoted>(?:[^\"\\\\]|\\\\.)++)\"|(?<plain>\\w+))(?<copies>\\s+WITH\\s+REPLICATION\\s+1)?)\\s*;?\\s*");
+  private static final int MAX_BODY_BYTES = 4 << 20;
 
   private final Router router;
+  private final SqlEngine engine;
+  private final Backends backends;
 
-  public InfluxQlEndpoint(Router router) {
+  public InfluxQlEndpoint(Router router, SqlEngine engine, Backends backends) {
     this.router = router;
+    this.engine = engine;
+    this.backends = backends;
   }
 
   public void addTo(Endpoints endpoints) {
-    endpoints.add(Endpoint.of("POST", "/query", call -> run(call, true)));
-    endpoints.add(Endpoint.of("GET", "/query", call -> run(call, false)));
-  }
-
-  private CompletableFuture<Response> run(HttpCall call, boolean posted) {
-    Matcher statement = STATEMENT.matcher(statementOf(call));
-    boolean drops = statement.matches() && "DROP".equalsIgnoreCase(statement.group("verb"));
-    if (!statement.matches() || (drops && statement.group("copies") != null)) {
-      throw new TallowException(
-          ErrorCode.NOT_SUPPORTED,
-          "/query takes only SHOW DATABASES, CREATE DATABASE and DROP DATABASE; send SQL to /sql");
+    for (String method : List.of("GET", "POST")) {
+      endpoints.add(
+          new Endpoint(
+              method,
+              "/query",
+              Endpoint.Kind.DATA,
+              MAX_BODY_BYTES,
+              _ -> {},
+              call -> answer(call, method.equals("POST"))));
     }
-    if (statement.group("verb") == null) {
-      return Deadline.after(router.loop(), Router.PATIENCE)
-          .bound(router.mirror().confirmed(), "no coordinator answered in time")
-          .thenApply(catalog -> databases(catalog, call));
+  }
+
+  private CompletableFuture<Response> answer(HttpCall call, boolean posted) {
+    if (call.header("Content-Encoding") != null) {
+      throw HttpRefusal.unsupportedMedia("a statement cannot be compressed");
     }
-    // Following a link must change nothing, but InfluxDB's loaders create by GET.
-    if (!posted && (drops || isFromBrowser(call))) {
-      throw new TallowException(ErrorCode.FORBIDDEN, "send this statement with POST");
+    Map<String, List<String>> form =
+        call.body().length() == 0
+            ? Map.of()
+            : HttpServer.parametersOf(new QueryStringDecoder(call.text(), false));
+    Request request = Request.of(name -> parameter(call, form, name), call.header("Accept"));
+    Backend backend = backends.of(call.principal());
+    backend.begin(request.database(), request.text(), Duration.ZERO);
+    call.atEnd(backend::close);
+    call.chargeReplyUntil(backend.interruption());
+    var databases = new ClientsDatabases(call, backend, posted);
+    Session session = Session.ofOneRequest(backend, request.database());
+    Reply reply = new Reply(request, engine.reads(session), databases, SqlLimits.DEFAULT);
+    Response.Rest rest =
+        () ->
+            reply.isEnded()
+                ? completedFuture(Optional.empty())
+                : reply.next().thenApply(Optional::of);
+    return reply
+        .next()
+        .thenApply(first ->
+            new Response(
+                200,
+                Map.of(
+                    "Content-Type",
+                    reply.mediaType(),
+                    "X-Influxdb-Version",
+                    HandshakeEndpoints.API_VERSION),
+                first,
+                reply.isEnded() ? null : new Interruptible(backend, rest)))
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                databases.hasChanged ? failure : HttpRefusal.safeToRepeat(failure, false)));
+  }
+
+  /** A form comes before the URL. */
+  private static @Nullable String parameter(
+      HttpCall call, Map<String, List<String>> form, String name) {
+    List<String> values = form.get(name);
+    return values == null || values.getFirst().isEmpty() ? call.parameter(name) : values.getFirst();
+  }
+
+  private final class ClientsDatabases implements Databases {
+    private final HttpCall call;
+    private final Principal principal;
+    private final Backend backend;
+    private final boolean posted;
+    private boolean hasChanged;
+
+    ClientsDatabases(HttpCall call, Backend backend, boolean posted) {
+      this.call = call;
+      this.principal = call.principal();
+      this.backend = backend;
+      this.posted = posted;
     }
-    String quoted = statement.group("quoted");
-    String name = quoted == null ? statement.group("plain") : quoted.replaceAll("\\\\(.)", "$1");
-    Response done = result(Map.of("statement_id", 0));
-    if (!drops
-        && router.mirror().current().databases().containsKey(name)
-        && call.principal().may(name, Access.WRITE)
-        && !call.principal().may(name, Access.OWN)) {
-      return completedFuture(done);
+
+    @Override
+    public CompletableFuture<List<String>> names() {
+      return backend
+          .refreshCatalog()
+          .thenApply(_ ->
+              router.mirror().current().databases().keySet().stream()
+                  .filter(
+                      name -> principal.may(name, Access.READ) || principal.may(name, Access.WRITE))
+                  .sorted()
+                  .toList());
     }
-    call.principal().require(name, Access.OWN);
-    SchemaChange change =
-        drops
-            ? new SchemaChange.DropDatabase(name, true)
-            : new SchemaChange.CreateDatabase(name, Database.Options.DEFAULT, true);
-    return new ChangeDelivery(router, call.job()::check)
-        .run(
-            change,
-            null,
-            Token.ALL_DATABASES,
-            Author.of(call.principal().token().name(), statement.group()),
-            new EarlyTicket(router))
-        .thenApply(_ -> done);
-  }
 
-  private static Response databases(Catalog catalog, HttpCall call) {
-    List<List<String>> names =
-        catalog.databases().keySet().stream()
-            .filter(name ->
-                call.principal().may(name, Access.READ) || call.principal().may(name, Access.WRITE))
-            .sorted()
-            .map(List::of)
-            .toList();
-    var series = Map.of("name", "databases", "columns", List.of("name"), "values", names);
-    return result(Map.of("statement_id", 0, "series", List.of(series)));
-  }
+    @Override
+    public void check(ChangeDatabase change) {
+      // Following a link must change nothing, but InfluxDB's loaders create by GET.
+      if (!posted && (change.drops() || isFromBrowser())) {
+        throw new TallowException(ErrorCode.FORBIDDEN, "send this statement with POST");
+      }
+      if (!isCollectorsHabit(change)) {
+        principal.require(change.name(), Access.OWN);
+      }
+    }
 
-  private static boolean isFromBrowser(HttpCall call) {
-    String accepted = call.header("Accept");
-    return call.header("Sec-Fetch-Site") != null
-        || (accepted != null && accepted.matches(".*(text/html|image/).*"));
-  }
+    /** Telegraf creates its database at each start, with a token that may only write to it. */
+    private boolean isCollectorsHabit(ChangeDatabase change) {
+      return !change.drops()
+          && backend.database(change.name()) != null
+          && principal.may(change.name(), Access.WRITE)
+          && !principal.may(change.name(), Access.OWN);
+    }
 
-  private static Response result(Map<String, ?> ofStatement) {
-    return Response.json(200, Map.of("results", List.of(ofStatement)));
-  }
+    private boolean isFromBrowser() {
+      String accepted = call.header("Accept");
+      return call.header("Sec-Fetch-Site") != null
+          || (accepted != null && accepted.matches(".*(text/html|image/).*"));
+    }
 
-  private static String statementOf(HttpCall call) {
-    List<String> inForm =
-        HttpServer.parametersOf(new QueryStringDecoder(call.text(), false)).get("q");
-    return inForm == null ? call.required("q") : inForm.getFirst();
+    @Override
+    public CompletableFuture<?> apply(ChangeDatabase change) {
+      if (isCollectorsHabit(change)) {
+        return completedFuture(change);
+      }
+      principal.require(change.name(), Access.OWN);
+      hasChanged = true;
+      backend.recordAs(List.of(change.text()));
+      return backend.changeSchema(
+          change.drops()
+              ? new SchemaChange.DropDatabase(change.name(), true)
+              : new SchemaChange.CreateDatabase(change.name(), Database.Options.DEFAULT, true),
+          null);
+    }
   }
 }

@@ -1,7 +1,6 @@
 package io.tallow.gateway.endpoints;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.Response;
@@ -136,25 +135,5 @@ final class SqlReply implements Response.Rest {
       page = next;
       encoder.start(next);
     });
-  }
-
-  /** Lets go of a result as soon as its statement is stopped, even if the client reads nothing. */
-  private static final class Interruptible implements Response.Rest {
-    private Response.Rest rest;
-
-    Interruptible(Backend backend, Response.Rest result) {
-      rest = result;
-      backend
-          .interruption()
-          .thenAccept(reason -> {
-            rest = () -> failedFuture(reason);
-            backend.close();
-          });
-    }
-
-    @Override
-    public CompletableFuture<Optional<ByteBuffer>> next() {
-      return rest.next();
-    }
   }
 }

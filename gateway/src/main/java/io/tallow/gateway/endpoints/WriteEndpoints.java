@@ -14,6 +14,7 @@ import io.tallow.gateway.ingest.Writer;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.gateway.lineprotocol.Precision;
 import io.tallow.gateway.query.Latencies;
+import io.tallow.influxql.plan.Scope;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
@@ -72,7 +73,8 @@ public final class WriteEndpoints {
 
   private static String databaseOf(HttpCall call) {
     String database = call.database();
-    return database == null ? call.required("db") : database;
+    return Scope.databaseOf(
+        database == null ? call.required("db") : database, call.parameter("rp"));
   }
 
   private CompletableFuture<Response> writeAsInflux3(HttpCall call) {
@@ -85,7 +87,6 @@ public final class WriteEndpoints {
   }
 
   private CompletableFuture<Response> writeLines(HttpCall call, String usualPrecision) {
-    requireDefaultPolicy(call);
     Precision precision = precisionOf(call, usualPrecision);
     BodyBuffer sent = call.body();
     return switch (encodingOf(call, "identity")) {
@@ -94,16 +95,6 @@ public final class WriteEndpoints {
           write(call, new PackedRows(sent, Decompression.GZIP, plain -> lines(plain, precision)));
       default -> throw HttpRefusal.unsupportedMedia("Content-Encoding must be gzip or absent");
     };
-  }
-
-  /** Rows meant for different policies would overwrite each other, and be kept equally long. */
-  private static void requireDefaultPolicy(HttpCall call) {
-    String policy = call.parameter("rp");
-    if (policy != null && !policy.equals("autogen") && !policy.equals("default")) {
-      throw new TallowException(
-          ErrorCode.INVALID_VALUE,
-          "only the default retention policy exists: leave out 'rp', and set a ttl instead");
-    }
   }
 
   private static RowSource lines(BodyBuffer body, Precision precision) {

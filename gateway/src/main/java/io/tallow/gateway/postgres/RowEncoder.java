@@ -1,6 +1,5 @@
 package io.tallow.gateway.postgres;
 
-import io.tallow.gateway.results.Digits;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.Bytes;
 import io.tallow.model.expression.Interval;
@@ -9,6 +8,7 @@ import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Values;
 import io.tallow.model.expression.Vector;
+import io.tallow.sql.api.Digits;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.pgcatalog.PgType;
 import java.nio.charset.StandardCharsets;

@@ -2,9 +2,9 @@ package io.tallow.gateway.postgres;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.tallow.gateway.results.Digits;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.expression.Timestamps;
+import io.tallow.sql.api.Digits;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;

@@ -1,6 +1,5 @@
 package io.tallow.gateway.results;
 
-import static io.tallow.gateway.results.Digits.DIGITS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,6 +10,8 @@ import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Values;
 import io.tallow.model.expression.Vector;
+import io.tallow.sql.api.Digits;
+import io.tallow.sql.api.JsonText;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -35,7 +36,6 @@ final class JsonColumn {
   /** Room for anything but a text, and for the spare bytes that whole words write. */
   private static final int LONGEST_OTHER = 64;
 
-  private static final int LONGEST_ESCAPE = "\\u0000".length();
   private static final int THOUSAND = 1000;
   private static final int FEWEST_REPEATS = 4;
 
@@ -124,7 +124,7 @@ final class JsonColumn {
   int widest() {
     return LONGEST_OTHER
         + (!isSpelled && vector instanceof Vector.Texts texts
-            ? LONGEST_ESCAPE * texts.longest()
+            ? JsonText.roomFor(texts.longest())
             : 0);
   }
 
@@ -155,7 +155,7 @@ final class JsonColumn {
     if (text == lastText && lastBytes != null) {
       return copy(lastBytes, out, at);
     }
-    int end = writeText(text, out, at);
+    int end = JsonText.write(text, out, at);
     repeats = text == lastText ? repeats + 1 : 0;
     lastBytes = repeats < FEWEST_REPEATS ? null : Arrays.copyOfRange(out, at, end);
     lastText = text;
@@ -171,25 +171,10 @@ final class JsonColumn {
     };
   }
 
-  private static int writeText(String text, byte[] out, int at) {
-    out[at] = '"';
-    int length = text.length();
-    for (int i = 0; i < length; i++) {
-      char next = text.charAt(i);
-      if (next < ' ' || next > '~' || next == '"' || next == '\\') {
-        length = copy(JsonStringEncoder.getInstance().quoteAsUTF8(text), out, at + 1) - at - 1;
-        break;
-      }
-      out[at + 1 + i] = (byte) next;
-    }
-    out[at + 1 + length] = '"';
-    return at + length + 2;
-  }
-
   private int writeDouble(double value, byte[] out, int at) {
     return Double.isFinite(value)
         ? Digits.writeDouble(value, out, at)
-        : writeText(showsNanBits ? NanText.exactly(value) : ValueText.format(value), out, at);
+        : JsonText.write(showsNanBits ? NanText.exactly(value) : ValueText.format(value), out, at);
   }
 
   /** Writes RFC 3339 in UTC, with no, three, six or nine decimals. */
@@ -208,9 +193,9 @@ final class JsonColumn {
     int end = Digits.writeClock(seconds, out, clock);
     int nanos = (int) (inDay - seconds * Timestamps.SECOND);
     if (nanos != 0) {
-      Bytes.putInt(out, end + 1, DIGITS[nanos / THOUSAND / THOUSAND]);
-      Bytes.putInt(out, end + 4, DIGITS[nanos / THOUSAND % THOUSAND]);
-      Bytes.putInt(out, end + 7, DIGITS[nanos % THOUSAND]);
+      Digits.writeThree(nanos / THOUSAND / THOUSAND, out, end + 1);
+      Digits.writeThree(nanos / THOUSAND % THOUSAND, out, end + 4);
+      Digits.writeThree(nanos % THOUSAND, out, end + 7);
       end += nanos % THOUSAND != 0 ? 10 : nanos % (THOUSAND * THOUSAND) != 0 ? 7 : 4;
     }
     out[end] = 'Z';

@@ -27,7 +27,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Builds calendar arithmetic from a few operations. With a fixed offset most of them fall away. */
-final class Calendar {
+public final class Calendar {
   /** Monday 3 January 2000, so that weeks start on Mondays, as in TimescaleDB. */
   static final long DEFAULT_ORIGIN = 946_857_600L * Timestamps.SECOND;
 
@@ -102,19 +102,24 @@ final class Calendar {
       return toLocal(
           bucket(width, fromLocal(time, ZoneOffset.UTC), ZoneOffset.UTC, origin), ZoneOffset.UTC);
     }
-    Expression local = toLocal(time, zone);
     if (width.months() != 0) {
+      Expression local = toLocal(time, zone);
       LocalDate first = LocalDate.ofEpochDay(Math.floorDiv(origin, Timestamps.DAY));
       long month = (first.getYear() - 1970) * 12L + first.getMonthValue() - 1;
       long intoMonth = origin - first.withDayOfMonth(1).toEpochDay() * Timestamps.DAY;
       Expression start = monthBucket(shifted(local, -intoMonth), width.months(), month);
       return inZone(Operation.FIRST_AT_LOCAL, TIMESTAMP, shifted(start, intoMonth), zone);
     }
-    long nanos = width.totalNanos();
+    return bucket(width.totalNanos(), time, zone, origin);
+  }
+
+  /** The same for an instant, and a width that has no months. */
+  public static Expression bucket(long nanos, Expression time, ZoneId zone, long origin) {
     if (zone instanceof ZoneOffset offset) {
       long start = Math.floorMod(origin, nanos) - offset.getTotalSeconds() * Timestamps.SECOND;
       return Calls.bucket(time, nanos, start);
     }
+    Expression local = toLocal(time, zone);
     Expression localStart = Calls.bucket(local, nanos, origin);
     if (nanos > Timestamps.HOUR) {
       return inZone(Operation.FIRST_AT_LOCAL, TIMESTAMP, localStart, zone);

@@ -10,6 +10,7 @@ import io.tallow.model.ListingFilter;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
+import io.tallow.model.draft.StagedName;
 import io.tallow.model.expression.Vector;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
@@ -101,6 +102,40 @@ public final class Tables {
     return rows != null ? rows : found(resolve(name, Backend.Access.READ));
   }
 
+  /**
+   * The table or view of exactly this name, or null once the coordinator has confirmed that there
+   * is none. The statement rests on its version only after {@link #read}.
+   */
+  public @Nullable TableSchema exactly(String databaseName, String name) {
+    Database database = readable(databaseName);
+    TableSchema table = StagedName.is(name) ? null : backend.table(database, name);
+    if (table == null || table.isView()) {
+      requireFresh();
+    }
+    return table;
+  }
+
+  /** A database's tables and views by name, as the coordinator has confirmed them. */
+  public Collection<TableSchema> allIn(String databaseName) {
+    Database database = readable(databaseName);
+    requireFresh();
+    return backend.tables(database);
+  }
+
+  /** The database of exactly this name, which the client must be allowed to read. */
+  public Database readable(String name) {
+    backend.authorize(name, Backend.Access.READ);
+    if (backend.database(name) == null) {
+      requireFresh();
+    }
+    return catalog.database(name);
+  }
+
+  /** Makes the statement rest on this version of a table. */
+  public Stored read(TableSchema table) {
+    return new Stored(note(table), backend.regionCount(table));
+  }
+
   /** Null unless the name is that of a system table. */
   @Nullable Listed listed(TableName name) {
     return listed(name, ListingFilter.ALL);
@@ -178,7 +213,7 @@ public final class Tables {
   private Found found(TableSchema table) {
     View view = table.view();
     if (view == null) {
-      return new Stored(note(table), backend.regionCount(table));
+      return read(table);
     }
     if (++viewUses > MOST_VIEW_USES) {
       throw Errors.pastLimit(

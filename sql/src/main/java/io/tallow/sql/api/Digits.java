@@ -1,4 +1,4 @@
-package io.tallow.gateway.results;
+package io.tallow.sql.api;
 
 import io.tallow.model.bytes.Bytes;
 import java.util.stream.IntStream;
@@ -15,7 +15,7 @@ public final class Digits {
   private static final double SHORT_DECIMAL_LIMIT = 1e12;
 
   /** The three ASCII digits of each number below a thousand, the first in the lowest bits. */
-  static final int[] DIGITS =
+  private static final int[] DIGITS =
       IntStream.range(0, THOUSAND)
           .map(n -> 0x30_3030 + n / 100 + (n / 10 % 10 << 8) + (n % 10 << 16))
           .toArray();
@@ -39,7 +39,7 @@ public final class Digits {
   }
 
   /** Values of mixed lengths defeat branch prediction, so up to six digits take no branch. */
-  static int writeWhole(long whole, byte[] out, int at) {
+  public static int writeWhole(long whole, byte[] out, int at) {
     if (whole >= THOUSAND * THOUSAND) {
       return NumberOutput.outputLong(whole, out, at);
     }
@@ -55,5 +55,10 @@ public final class Digits {
     Bytes.putInt(out, at + 3, DIGITS[seconds / 60 % 60] >>> 8 | ':' << 16);
     Bytes.putInt(out, at + 6, DIGITS[seconds % 60] >>> 8 | '.' << 16);
     return at + 8;
+  }
+
+  /** Writes a number below a thousand as three digits. */
+  public static void writeThree(int number, byte[] out, int at) {
+    Bytes.putInt(out, at, DIGITS[number]);
   }
 }

@@ -1,0 +1,5 @@
+/** Answers InfluxQL: {@link io.tallow.influxql.Reply} is the way in. */
+@NullMarked
+package io.tallow.influxql;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,74 @@
+package io.tallow.influxql.plan;
+
+import io.tallow.influxql.syntax.Expr;
+import io.tallow.influxql.syntax.Statement;
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.sql.catalog.Tables;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the tables that a statement names, with the client's rights. */
+record Measurements(Tables tables, Scope scope) {
+
+  /** Those of one policy. */
+  List<TableSchema> find(Statement.Measurements named) {
+    String database = scope.database(named.database());
+    // A policy that the request names belongs to the request's database.
+    String policy =
+        named.policy() != null || named.database() != null ? named.policy() : scope.policy();
+    return find(Scope.databaseOf(database, policy), named.name());
+  }
+
+  /** The same for SHOW, which without a policy also looks in the database's other ones. */
+  List<TableSchema> findInAnyPolicy(Statement.Measurements named) {
+    List<TableSchema> found = new ArrayList<>(find(named));
+    boolean namesPolicy = named.policy() != null || scope.policy() != null;
+    // Only the coordinators know the policies, so a name that has been found does not ask them.
+    if (!namesPolicy && (found.isEmpty() || named.name() instanceof Expr.Regex)) {
+      policiesOf(scope.database(named.database()))
+          .forEach(policy -> found.addAll(find(policy.name(), named.name())));
+    }
+    return found;
+  }
+
+  /** The databases that stand for a database's named policies, if the client may read them. */
+  List<Database> policiesOf(String database) {
+    return tables.databases().stream()
+        .filter(each -> each.name().startsWith(database + Scope.SEPARATOR))
+        .toList();
+  }
+
+  private List<TableSchema> find(String database, Expr name) {
+    if (name instanceof Expr.Regex regex) {
+      Map<String, TableSchema> all = new LinkedHashMap<>();
+      for (TableSchema table : tables.allIn(database)) {
+        if (isMeasurement(table)) {
+          all.put(table.name(), table);
+        }
+      }
+      return Regexes.among(all.keySet(), regex).stream().map(all::get).toList();
+    }
+    TableSchema table = tables.exactly(database, ((Expr.Ref) name).name());
+    if (table != null && !isMeasurement(table)) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED,
+          "\"%s\" is a %s, which InfluxQL cannot read; send SQL to /sql"
+              .formatted(table.name(), table.isView() ? "view" : "table without a time"));
+    }
+    return table == null ? List.of() : List.of(table);
+  }
+
+  private static boolean isMeasurement(TableSchema table) {
+    return !table.isView() && table.hasTime();
+  }
+
+  /** Makes the statement rest on this version of a table. */
+  Measurement read(TableSchema table) {
+    return new Measurement(table, tables.read(table).regions());
+  }
+}

@@ -1,0 +1,65 @@
+package io.tallow.influxql.plan;
+
+import io.tallow.influxql.syntax.Expr;
+import io.tallow.influxql.syntax.Statement;
+import io.tallow.influxql.syntax.Type;
+import io.tallow.sql.plan.TimeRange;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A SELECT that has been checked, with its wildcards expanded and a type for each name.
+ *
+ * @param calls the calls among its outputs that read several rows, without those within them
+ * @param refs the names among its outputs that are outside such calls
+ * @param condition its WHERE without the range
+ * @param buckets its own, or else those of the query around it
+ */
+record Selection(
+    Statement.Select written,
+    List<Output> outputs,
+    List<Expr.Call> calls,
+    List<Expr.Ref> refs,
+    List<Input> inputs,
+    SortedSet<String> names,
+    TimeRange range,
+    @Nullable Expr condition,
+    @Nullable Buckets buckets,
+    SortedSet<String> tags,
+    Statement.Fill fill,
+    boolean descending)
+    implements Input {
+
+  record Output(String name, Expr value, Type type) {}
+
+  @Nullable Output output(String name) {
+    for (Output output : outputs) {
+      if (output.name().equals(name)) {
+        return output;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public Type typeOf(String name) {
+    Output output = output(name);
+    if (output != null && output.type().isKnown()) {
+      return output.type();
+    }
+    return tags.contains(name) ? Type.TAG : Type.ANY;
+  }
+
+  @Override
+  public void addColumns(Map<String, Type> fields, Set<String> otherTags) {
+    for (Output output : outputs) {
+      if (output.type().isKnown()) {
+        fields.merge(output.name(), output.type(), Type::or);
+      }
+    }
+    otherTags.addAll(tags);
+  }
+}

@@ -10,6 +10,8 @@ Now the gateway treats a recent leap as it treats a shorter TTL (`Expiry.withLea
 |---|---|
 | Give the correction a schema that shows the leap as a shorter TTL | Tried. Blocks compare schemas whole, so they replanned without end. |
 | Let regions apply every rule to the rows that a leap hides | A gateway that had not heard of the leap would delete by an absence that only the leap caused. So a rule says whether its subqueries have read the hidden rows. |
-| Count every leap | Each restart leaps by seconds, so subqueries would run twice for a window after it. Leaps that add up to less than a minute are left out. |
+| Leave out leaps that add up to less than a minute, since each restart leaps by seconds | Chosen at first, and wrong. A second outside test set a clock 55 s ahead, deleted all rows with `RETURNING`, and turned the time back. A deleted row showed again, and a longer TTL kept it. |
+| Never turn such a leap back, and let the time stand | Not built. Leaps are merged and undone in parts, so the time would need a second record of what corrections have passed over. |
+| **Count every leap** | Chosen. For one undrop window after a restart that leapt, a correction whose subquery reads a table with a TTL may run it twice. A step of under a second still counts as no leap, since two clocks cannot be read at one instant. |
 
 Of the statements in `CorrectionAfterLeapTest`, four left the hidden rows uncorrected before the change.

@@ -14,9 +14,6 @@ import java.time.Duration;
  *     had passed before a drop, so this leaves out such leaps of the last window.
  */
 public record Expiry(long nowNanos, long settledNanos, long windowNanos, Duration undropWindow) {
-  /** Each restart leaps a little, which should not make corrections dearer for a whole window. */
-  private static final long LEAST_LEAP_AS_CUT = Duration.ofMinutes(1).toNanos();
-
   /** By a time that has not leapt. */
   public static Expiry at(long nanos, Duration undropWindow) {
     return new Expiry(nanos, nanos, nanos, undropWindow);
@@ -65,7 +62,7 @@ public record Expiry(long nowNanos, long settledNanos, long windowNanos, Duratio
 
   /** Shows a recent leap as a shorter TTL, since corrections treat the two alike. */
   public TableSchema withLeapAsCut(TableSchema table) {
-    return table.ttlNanos() == 0 || table.isStaged() || nowNanos - settledNanos < LEAST_LEAP_AS_CUT
+    return table.ttlNanos() == 0 || table.isStaged() || nowNanos <= settledNanos
         ? table
         : table.withExpiry(
             table.ttlNanos(),

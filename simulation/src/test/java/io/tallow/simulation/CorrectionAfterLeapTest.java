@@ -42,6 +42,28 @@ final class CorrectionAfterLeapTest extends LoneHost {
         .hasToString("[[%d, %<d]]".formatted(sum));
   }
 
+  /** So short a leap is believed unasked. A longer TTL then keeps what has come back. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "DELETE FROM t WHERE n = 100 RETURNING n | 435",
+        "UPDATE t SET n = p.m FROM p WHERE p.k = t.k | 60",
+        "DELETE FROM t WHERE n NOT IN (SELECT n FROM t WHERE n < 100) | 435"
+      })
+  void alsoAfterALeapOfUnderAMinute(String correction, long sum) {
+    run("INSERT INTO t VALUES (now() - INTERVAL '30 days' + INTERVAL '50 seconds', 'a', 100)");
+    shiftClock(Duration.ofSeconds(55));
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(count("t")).isEqualTo(29);
+    run(correction);
+    shiftClock(Duration.ZERO);
+    stage.world.runFor(Duration.ofSeconds(3));
+    confirmClock();
+    run("ALTER TABLE t SET (ttl = '60 days')");
+    assertThat(rows("SELECT sum(n)::bigint FROM t")).hasToString("[[%d]]".formatted(sum));
+  }
+
   @Test
   void hiddenRowsAreNotShown() {
     confirmOutageOf(Duration.ofDays(20));

@@ -161,16 +161,44 @@ class OneOutcomeTest extends InDatabase {
       })
   void aCommitThatTimedOutUndoesNoLaterWrite(String change) throws Exception {
     makeTable();
+    writeAfterATimedOutCommit(change, "INSERT INTO t VALUES (1, 0)");
+
+    expect("SELECT n FROM t WHERE id = 1", "[[0]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "30 days | ALTER TABLE t SET (ttl = '1 day')",
+        "none | ALTER TABLE t SET (ttl = '1 day')",
+        "30 days | ALTER MATERIALIZED VIEW v SET (ttl = '1 day')",
+        "30 days | DROP MATERIALIZED VIEW v",
+        "30 days | ALTER MATERIALIZED VIEW v RENAME TO w"
+      })
+  void aCommitThatTimedOutRemovesNoRowsByAgeAndNoBuckets(String ttl, String change)
+      throws Exception {
+    run("CREATE TABLE t (time TIMESTAMPTZ PRIMARY KEY, n BIGINT) WITH (ttl = '" + ttl + "')");
+    run(
+        "CREATE MATERIALIZED VIEW v WITH (ttl = '1 year') AS"
+            + " SELECT date_trunc('hour', time) AS time, max(n) AS n FROM t GROUP BY 1");
+    writeAfterATimedOutCommit(change, "INSERT INTO t VALUES (now() - INTERVAL '5 days', 7)");
+
+    expect("SELECT n FROM t UNION ALL SELECT n FROM v", "[[7], [7]]");
+
+    run("BEGIN; " + change + "; COMMIT");
+  }
+
+  private void writeAfterATimedOutCommit(String change, String write) throws Exception {
     run("BEGIN; " + change + "; SET LOCAL statement_timeout = '2s'");
     administer("steps/hold?step=plan");
     var outcome = CompletableFuture.supplyAsync(() -> catchThrowable(() -> run("COMMIT")));
     String procedure = awaitProcedureAt("plan");
     assertThat(outcome.get()).isNotNull();
-    cluster.http().execute(database, "INSERT INTO t VALUES (1, 0)");
+    cluster.http().execute(database, write);
     administer("steps/release?step=plan");
     cluster.http().get("/admin/procedures/show?wait=30&id=" + procedure);
-
-    expect("SELECT n FROM t WHERE id = 1", "[[0]]");
   }
 
   @ParameterizedTest

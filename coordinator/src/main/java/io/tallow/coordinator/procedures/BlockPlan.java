@@ -8,6 +8,7 @@ import io.tallow.model.Column;
 import io.tallow.model.Expiry;
 import io.tallow.model.KeyRange;
 import io.tallow.model.Reliance;
+import io.tallow.model.Rollup;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.SeenTable;
 import io.tallow.model.TableChange.Kind;
@@ -158,17 +159,37 @@ final class BlockPlan {
         .toList();
   }
 
-  /** Whether values leave their names, which they may only while the block's client waits. */
+  /**
+   * Whether values leave their names or expire sooner, which they may only while the block's client
+   * waits.
+   */
   boolean removesForClient(DraftTable table) {
-    return needsClient && (table.isTruncated() || table.isDropped() || losesAName(table));
+    return needsClient && (table.isTruncated() || table.isDropped() || losesValues(table));
   }
 
-  private static boolean losesAName(DraftTable table) {
+  private static boolean losesValues(DraftTable table) {
     TableSchema old = table.origin();
     TableSchema now = table.schema();
-    if (old == null || old.isView()) {
-      return false;
-    }
+    return old != null
+        && !old.isView()
+        && (losesAName(old, now)
+            || isShorter(now.ttlNanos(), old.ttlNanos())
+            || !old.allRollups().stream().allMatch(view -> keepsBuckets(view, now)));
+  }
+
+  private static boolean keepsBuckets(Rollup old, TableSchema table) {
+    return table.allRollups().stream()
+        .anyMatch(view ->
+            view.id() == old.id()
+                && view.name().equals(old.name())
+                && !isShorter(view.ttlNanos(), old.ttlNanos()));
+  }
+
+  private static boolean isShorter(long ttlNanos, long oldTtlNanos) {
+    return ttlNanos != 0 && (oldTtlNanos == 0 || ttlNanos < oldTtlNanos);
+  }
+
+  private static boolean losesAName(TableSchema old, TableSchema now) {
     return !old.name().equals(now.name())
         || old.visibleColumns().stream()
             .anyMatch(column -> {

@@ -22,10 +22,22 @@ Both greet with versions 2 to 5, and neither says its release anywhere. Both are
 | **A hint that 0.5.0 skips and 0.5.1 fails to read** | It is a trick, and needs a constant that no owner follows. But it works in every role and changes nothing (`ReleaseQuestion`). |
 
 The roll, `cluster restart` and a folder's first start on this release ask every node. The leader asks each node without version 6 before it joins, and all of them when it takes office.
-A gateway of 0.5.0 that starts afterwards is refused as a member, but can still fetch the catalog: that request names no node, and is the same as 0.5.1's. This remains.
 
 A folder at first noted the check as passed when no coordinator answered. So a node that started before coordinators of 0.5.0 served under them, and a refused full stop switched the check off for good.
 Such a node now checks once it is ready, and stops if it must. It does not check at every start, since one stray old node would then keep every restarted node down.
+
+### Nodes that come after the check
+
+Being refused as a member at first cost a node of 0.5.0 nothing. A model-run outside test showed three ways around the check on real processes (`LateNodesTest`):
+
+| Case | What happened | Now |
+|---|---|---|
+| A gateway of 0.5.0 starts late | It passed `/health`, and its failed `COMMIT` deleted a later write. `--turn-on` did not know of it. Its catalog then stood still, so it took writes under a dropped token. | Its request for the catalog names no node, and is the same as 0.5.1's. So the leader gives such an asker a first catalog only while a gateway of 0.5.1 is a member, and followers give none unless the leader has referred it. `--turn-on` is refused while a node of 0.5.0 calls. |
+| A coordinator of 0.5.0 starts late | Raft needs no membership, so it was elected | It gets no vote. Its standing lacks a hint that later releases always send. |
+| A folder has passed the check, and the cluster goes back to 0.5.0 | The node served under that leader, and a failed `COMMIT` deleted a later write | Once ready, it stops if most coordinators run 0.5.0 |
+
+In the middle of a roll, a gateway of 0.5.0 that starts can still get the catalog, from a coordinator of 0.5.1 or beside a gateway of 0.5.1. Nothing in its requests tells it apart.
+The price is that a gateway of 0.5.1 needs a leader to start, and that no leader is elected while only a coordinator of 0.5.0 has the latest entries.
 
 ### Proving that no older node runs
 

@@ -112,9 +112,10 @@ final class NodeProcess {
               failure.complete(OwnAddress.taken(self.address()));
             }
           });
-      if (!isChecked) {
-        Thread.startVirtualThread(() -> checkUpgradeOnceReady(ids, clusterId, coordinators));
-      }
+      Thread.startVirtualThread(
+          isChecked
+              ? () -> checkAgainOnceReady(coordinators)
+              : () -> checkUpgradeOnceReady(ids, clusterId, coordinators));
       refuseIfForeign(clusterId, ids.ask().orElse(clusterId));
     }
     LOG.info(
@@ -150,6 +151,20 @@ final class NodeProcess {
         folder.noteJoining();
       } else {
         var _ = checkUpgrade(ids, clusterId, coordinators);
+      }
+    } catch (IOException refused) {
+      failure.complete(refused);
+    }
+  }
+
+  /** Earlier releases leave the folder's note in place, so the cluster may have gone back since. */
+  private void checkAgainOnceReady(List<Address> coordinators) {
+    try {
+      monitoring.awaitReady();
+      if (transport.olderPeer().isPresent()) {
+        try (var client = new NodeClient(coordinators, options.shared.nodeCredentials())) {
+          UpgradeCheck.runAgain(client, coordinators);
+        }
       }
     } catch (IOException refused) {
       failure.complete(refused);

@@ -33,16 +33,33 @@ public final class UpgradeCheck {
                 .formatted(coordinator, theirs, OWN, theirs.newest() < OWN.oldest() ? ADVICE : ""));
       }
       if (ReleaseQuestion.isNeededFor(theirs)) {
-        refuse(
-            client.findTooOld(List.of(coordinator)).stream()
-                .map(at -> "the coordinator at " + at)
-                .toList());
+        refuseCoordinators(client.findTooOld(List.of(coordinator)));
         mayBeOlder = true;
       }
     }
     if (mayBeOlder) {
       checkTheRest(client);
     }
+  }
+
+  /**
+   * For a node that has passed before. It refuses only a cluster that has gone back to 0.5.0, since
+   * one stray node must not keep every restarted one down.
+   */
+  static void runAgain(NodeClient client, List<Address> coordinators) throws IOException {
+    List<Address> tooOld;
+    try {
+      tooOld = client.findTooOld(coordinators);
+    } catch (IOException noAnswer) {
+      return;
+    }
+    if (2 * tooOld.size() > coordinators.size()) {
+      refuseCoordinators(tooOld);
+    }
+  }
+
+  private static void refuseCoordinators(List<Address> tooOld) throws IOException {
+    refuse(tooOld.stream().map(at -> "the coordinator at " + at).toList());
   }
 
   private static void checkTheRest(NodeClient client) throws IOException {

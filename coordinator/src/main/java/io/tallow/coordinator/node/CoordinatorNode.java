@@ -393,6 +393,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     CatalogHistory history = committed.history();
     // Only the leader knows whether a follower is current enough for a gateway to start from.
     return !fetch.linearizable()
+        && !fetch.mayStartTooOldGateway()
         && fetch.sinceIndex() < history.latest()
         && fetch.referredAt() <= committed.cluster().index()
         && (history.reaches(fetch.sinceIndex()) || followed == null || fetch.referredAt() > 0)

@@ -131,6 +131,12 @@ final class PeerWatch {
     return true;
   }
 
+  /** Every release after 0.5.0 lists its jammed links, even if it has none. */
+  boolean isTooOldToLead(Sender candidate) {
+    Standing standing = latest.get(candidate.name());
+    return standing != null && standing.bootId() == candidate.bootId() && standing.jammed() == null;
+  }
+
   boolean areFourVoters() {
     return FourVoters.areInForce(latest.values());
   }

@@ -107,6 +107,9 @@ final class RatisReceiver implements Network.Handler {
     if (!guard.mayVoteIn(request.getCandidateTerm(), request.getPreVote())) {
       return refuse("it may have voted in that term already (S15)");
     }
+    if (peers.isTooOldToLead(delivery.sender())) {
+      return refuse("release 0.5.0 cannot lead this cluster");
+    }
     if (request.getPreVote() && peers.candidacy().discouragesRivals()) {
       return refuse("it stands itself, with a log that is as good");
     }

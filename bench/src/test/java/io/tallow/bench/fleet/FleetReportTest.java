@@ -71,7 +71,7 @@ class FleetReportTest {
     new FleetReport(List.of(resultOf(fast), FleetResult.read(saved)), List.of(delay))
         .print(new PrintWriter(printed));
 
-    assertThat(printed.toString()).containsPattern("delay .* 251 [| ]+3\\.00");
+    assertThat(printed.toString()).containsPattern("delay .* 251 [| ]+0\\.251 [| ]+3\\.00");
   }
 
   @Test

@@ -107,10 +107,7 @@ final class ColumnarRegion implements RegionStore {
     this.manifest = manifest;
     // The child of a split starts from its parent's manifest.
     Predicate<Extent> isOwn = extent -> range.overlaps(extent.keys());
-    Manifest own =
-        contents
-            .keeping(isOwn)
-            .withEachRollup(each -> each.withBuckets(each.buckets().keeping(isOwn)));
+    Manifest own = contents.within(range);
     Primer primer = own.primer();
     if (primer != null && !primer.range().equals(range)) {
       own = own.withPrimer(null);

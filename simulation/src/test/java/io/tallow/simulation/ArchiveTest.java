@@ -1,4 +1,7 @@
 package io.tallow.simulation;
+import io.tallow.coordinator.procedures.ChangeArchive;
+import java.util.Arrays;
+import java.util.Comparator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -385,6 +388,70 @@ final class ArchiveTest extends SqlStage {
     stage.cluster.machines().forEach(stage.cluster::bootIfDown);
     archive.awaitRound();
     assertThat(sumAt(archive.latest())).isEqualTo(210);
+  }
+
+  @Test
+  void aHistoryThatIsForgottenBeforeItsFirstRoundDoesNotGoOnBelowItsFloor() throws IOException {
+    run(tableWithTtl("none"), days(1, 10));
+    var release = stage.cluster.holdStorageRequests(ArchiveRequest.class::isInstance);
+    archive = new StageArchive(stage, root.resolve("archive"));
+    stage.run(new Operation.StartArchive(archive.folder().toString(), 60_000));
+    archive.stop();
+    release.complete(null);
+    stage.world.runFor(MINUTE);
+    String forgotten = archive.history();
+    // As another cluster leaves it, which has pruned all of it.
+    Path floors = Files.createDirectories(archive.folder().resolve("data/histories/" + forgotten + "/floors"));
+    Files.createFile(floors.resolve("999999999999999999"));
+    assertThat(forget(forgotten)).isEmpty();
+    start(MINUTE);
+    assertThat(archive.history()).isNotEqualTo(forgotten);
+    assertThat(sumAt(null)).isEqualTo(55);
+  }
+
+  @Test
+  void aStartThatARebootInterruptsTakesAnotherHistory() {
+    List<Machine> all = stage.cluster.machines();
+    stage.atCommit(() -> stage.isAt("start_archive", "claim"), () -> all.forEach(Machine::losePower));
+    stage.start(new Operation.StartArchive(root.toString(), 60_000));
+    stage.until("the blackout", () -> all.stream().noneMatch(Machine::isRunning));
+    String chosen = ((ChangeArchive.Claim) stage.running("start_archive").step()).history();
+    RebootedCoordinatorsTest.reboot(stage, all);
+    assertThat(stage.state().archive().history()).isNotEqualTo(chosen);
+  }
+
+  @Test
+  void anArchivistThatCannotReachAWriterGivesWay() {
+    begin(Duration.ofDays(1));
+    Machine archivist =
+        stage.cluster.machines(Role.COORDINATOR).stream().filter(each -> !each.equals(stage.leader())).findFirst().orElseThrow();
+    for (Machine node : stage.cluster.machines()) {
+      if (!stage.cluster.machines(Role.COORDINATOR).contains(node)) {
+        stage.world.links().cutBothWays(archivist.address(), node.address());
+      }
+    }
+    stage.world.runFor(Duration.ofMinutes(2));
+    assertThat(archive.report().lagMillis()).isLessThan(15_000);
+  }
+
+  @Test
+  void damageInPartOfALargeObjectIsNamed() throws IOException {
+    run(
+        NO_WINDOW,
+        "CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n BIGINT, note TEXT, PRIMARY KEY (k, time)) WITH (regions = 1)",
+        "INSERT INTO t SELECT now() - g * INTERVAL '1 ms', 'a', 1, md5(g::text) FROM generate_series(1, 20000) g");
+    awaitUpkeep();
+    start(Duration.ofDays(1));
+    run("INSERT INTO t VALUES (now(), 'a', 1, '')");
+    archive.awaitRound();
+    assertThat(sumAt(null)).isEqualTo(20_001);
+    Path largest = archive.files().stream().max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+    byte[] bytes = Files.readAllBytes(largest);
+    assertThat(bytes.length).isGreaterThan(200_000);
+    Arrays.fill(bytes, 10_000, bytes.length - 100, (byte) 7);
+    Files.write(largest, bytes);
+    stage.world.runFor(MINUTE);
+    assertThat(errorAt(null)).contains(largest.getFileName() + " is damaged");
   }
 
   @Test

@@ -1,4 +1,5 @@
 package io.tallow.simulation;
+import io.tallow.wire.Archived;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,6 +46,35 @@ final class BackupAfterLossTest extends SqlStage {
 
     restoreAfter(backup);
     assertThat(count("copy.farms")).isZero();
+  }
+
+  @Test
+  void anArchiveBeginsANewHistoryAndKeepsWhatWasLost() throws IOException {
+    var archive = StageArchive.start(stage, folder);
+    String before = archive.history();
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    run("CREATE TABLE lost (id BIGINT PRIMARY KEY)", "INSERT INTO lost VALUES (1)", "DELETE FROM farms WHERE id = 1");
+    archive.awaitRound();
+    stage.acceptLoss(stage.leader(), loseLaterEntries);
+    stage.world.runFor(Duration.ofSeconds(15));
+    run("INSERT INTO farms VALUES (3, 'north', 30)");
+    stage.world.runFor(Duration.ofMinutes(4));
+    assertThat(archive.report().otherClaims()).containsExactly(before);
+    archive.restore("copy", DATABASE, archive.latest(), null);
+    assertThat(rows("SELECT id FROM copy.farms ORDER BY id")).hasToString("[[2], [3]]");
+    archive.restore("former", DATABASE, new Archived.Wish(before, null, 0), null);
+    assertThat(count("former.lost")).isEqualTo(1);
+  }
+
+  @Test
+  void aRefusedTableHoldsUpOnlyTheRestoreOfItsOwnDatabaseFromAnArchive() throws IOException {
+    stage.cluster.omitFlushMarks();
+    var archive = StageArchive.start(stage, folder);
+    loseTheRecordOfCorrections();
+    stage.world.runFor(Duration.ofMinutes(4));
+    assertThat(archive.report().lagMillis()).isLessThan(15_000);
+    assertThat(archive.tryRestore("copy", DATABASE, archive.latest(), null)).contains("\"farms\" had yet to recover");
+    archive.restore("other", Stage.DATABASE, archive.latest(), null);
   }
 
   private void loseTheRecordOfCorrections() throws IOException {

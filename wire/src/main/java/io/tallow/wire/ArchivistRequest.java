@@ -24,6 +24,7 @@ public sealed interface ArchivistRequest<R> extends Request<R> {
    *
    * @param index that of its catalog
    * @param publishedMillis the moment of the latest round that it has published, or 0
+   * @param isStuck whether it has given up, so that another coordinator should try
    */
   @Since(6)
   record Progress(
@@ -31,7 +32,8 @@ public sealed interface ArchivistRequest<R> extends Request<R> {
       long publishedMillis,
       List<String> otherClaims,
       String activity,
-      @Nullable String error) {}
+      @Nullable String error,
+ boolean isStuck) {}
 
   @Since(6)
   record FindPoint(String folder, Archived.Wish wish) implements ArchivistRequest<Archived.Point> {}

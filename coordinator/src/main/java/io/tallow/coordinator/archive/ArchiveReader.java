@@ -1,4 +1,5 @@
 package io.tallow.coordinator.archive;
+import java.util.Map;
 
 import static java.util.Objects.requireNonNull;
 
@@ -66,14 +67,13 @@ final class ArchiveReader {
             history
                 .files()
                 .read(requireNonNull(rounds.getFirst().base()).catalog())
-                .thenCompose(catalog -> loop.offload(() -> replay(catalog, rounds, point)))
-                .thenCombine(
-                    history.holdings(rounds),
-                    (checkpoint, holdings) ->
+                .thenCombine(history.holdings(rounds), Map::entry)
+                .thenCompose(read ->
+                    loop.offload(() ->
                         new ArchivedTables(
-                            checkpoint,
+                            replay(read.getKey(), rounds, point),
                             point.history(),
-                            new InHistory(history.files(), holdings))));
+                            new InHistory(history.files(), read.getValue())))));
   }
 
   private static Checkpoint replay(byte[] catalog, List<Round> rounds, Point point) {

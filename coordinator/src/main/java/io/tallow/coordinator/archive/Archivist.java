@@ -101,7 +101,7 @@ public final class Archivist {
 
   private ArchivistRequest.Progress appoint(ArchivistRequest.RunRounds request) {
     if (!isRunning(request.history())) {
-      return new ArchivistRequest.Progress(state().index(), 0, List.of(), "starting", null);
+      return new ArchivistRequest.Progress(state().index(), 0, List.of(), "starting", null, false);
     }
     keptFromMillis = request.keptFromMillis();
     Rounds present = rounds;
@@ -113,7 +113,11 @@ public final class Archivist {
       present.run();
     }
     appointedAt = loop().nanoTime();
-    return present.progress();
+    ArchivistRequest.Progress progress = present.progress();
+    if (progress.isStuck()) {
+      rounds = null;
+    }
+    return progress;
   }
 
   private boolean isRunning(String history) {

@@ -166,7 +166,20 @@ record History(ArchiveFolder folder, String id) {
                 }
                 return read(marker);
               });
-        });
+        })
+        .thenApply(this::requireLinked);
+  }
+
+  /** A clone that cannot be told from its original (S17) would write the same history. */
+  private List<Round> requireLinked(List<Round> rounds) {
+    for (int i = 1; i < rounds.size(); i++) {
+      if (rounds.get(i).previousMillis() != rounds.get(i - 1).millis()) {
+        throw files()
+            .unusable("round %d of history %s does not follow the one before it; two clusters have written it"
+                    .formatted(rounds.get(i).number(), id));
+      }
+    }
+    return rounds;
   }
 
   private TallowException lacksMarker(long round) {
@@ -191,17 +204,9 @@ record History(ArchiveFolder folder, String id) {
     return decode(requireNonNull(first.base()).holdings(), Holdings.Image.class);
   }
 
-  /** The oldest round that may be read, as far as it has been published. */
   CompletableFuture<Long> floor() {
-    return files()
-        .list(ArchiveFolder.floorsOf(id))
-        .thenApply(names ->
-            names.stream()
-                .filter(name -> name.matches("\\d{1,18}"))
-                .mapToLong(Long::parseLong)
-                .max()
-                .orElse(0));
-  }
+ return folder.floor(id);
+ }
 
   /** Encodes off the loop, since a catalog may be large. Gives the new file's name. */
   CompletableFuture<String> write(long round, Supplier<byte[]> encoder) {

@@ -95,7 +95,11 @@ final class Holdings {
         .toList();
   }
 
-  /** What has been added since they were loaded. */
+  boolean hasNewManifests() {
+ return !newManifests.isEmpty();
+ }
+
+ /** What has been added since they were loaded. */
   Image news() {
     return new Image(
         List.copyOf(newManifests),

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * and so can the one after the last, which is the round's own.
  *
  * @param millis the moment of its own checkpoint
+ * @param previousMillis that of the round before it, which it thus names
  * @param firstStamp that of the round before it, or 0 if a gap lies between them. It then has no
  *     entries.
  * @param entries of the Raft log
@@ -21,7 +22,8 @@ public record Round(
     long number,
     long stamp,
     long millis,
-    long firstStamp,
+ long previousMillis,
+ long firstStamp,
     List<byte[]> entries,
     Holdings.Image holdings,
     @Nullable Base base) {

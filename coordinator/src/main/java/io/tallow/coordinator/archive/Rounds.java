@@ -39,6 +39,7 @@ final class Rounds {
   private static final Duration PERIOD = Duration.ofSeconds(10);
   private static final Duration LONGEST_CHAIN = Duration.ofMinutes(10);
   private static final int LEAST_CHAINS_KEPT = 4;
+ private static final int MOST_FAILURES = 4;
   private static final Backoff AFTER_FAILURE =
       Backoff.doubling(Duration.ofMillis(500), Duration.ofSeconds(4));
   private static final Duration COMMIT_LIMIT = Duration.ofSeconds(10);
@@ -96,7 +97,17 @@ final class Rounds {
         publishedMillis,
         otherClaims,
         activity,
-        error != null ? error : pruning.error());
+        error != null ? error : pruning.error(), isStuck());
+  }
+
+  /**
+   * Another coordinator may reach what this one cannot. But it would also miss what the disk nodes
+   * have deleted, and would copy again all that a long round has copied so far.
+   */
+  private boolean isStuck() {
+    return failures >= MOST_FAILURES
+        && missingSince == null
+        && !(leavesGap && holdings != null && holdings.hasNewManifests());
   }
 
   void run() {
@@ -148,8 +159,14 @@ final class Rounds {
             : completedFuture(Done.DONE);
     return claimed
         .thenCompose(_ -> history.folder().requireClaim(history.id()))
-        .thenAccept(claims ->
-            otherClaims = claims.stream().filter(id -> !id.equals(history.id())).toList());
+        .thenAccept(claims -> otherClaims = claims.stream().filter(id -> !id.equals(history.id())).toList())
+        .thenCompose(_ -> history.floor())
+        .thenAccept(floor -> {
+          // It was forgotten before its first round, and has claimed again since.
+          if (floor > archive.nextRound()) {
+            throw history.files().unusable("history " + history.id() + " was forgotten; run tallow archive start again");
+          }
+        });
   }
 
   /** Takes up the last round, which may be another archivist's, or one whose reply was lost. */
@@ -293,8 +310,7 @@ final class Rounds {
                       Round.FORMAT,
                       number,
                       checkpoint.stamp(),
-                      checkpoint.millis(),
-                      firstStamp,
+                      checkpoint.millis(), last == null ? 0 : last.millis(), firstStamp,
                       entries.stream().map(Noted::bytes).toList(),
                       news,
                       whole.orElse(null));

@@ -25,13 +25,14 @@ final class ArchiveKeeper {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int MOST_STRIKES = 3;
   private static final ArchivistRequest.Progress UNKNOWN =
-      new ArchivistRequest.Progress(0, 0, List.of(), "starting", null);
+      new ArchivistRequest.Progress(0, 0, List.of(), "starting", null, false);
 
   private final Workspace workspace;
   private boolean isAwake;
   private String history = "";
   private ArchivistRequest.Progress progress = UNKNOWN;
   private long publishedMillis;
+ private @Nullable String error;
 
   /** It is passed over for as long as there is another. */
   private @Nullable String failing;
@@ -57,6 +58,7 @@ final class ArchiveKeeper {
     ArchiveState archive = workspace.committed().cluster().archive();
     if (archive == null || !archive.isRunning()) {
       progress = UNKNOWN;
+ error = null;
       isAwake = false;
       return;
     }
@@ -64,6 +66,7 @@ final class ArchiveKeeper {
     if (!archive.history().equals(history)) {
       history = archive.history();
       progress = UNKNOWN;
+ error = null;
       publishedMillis = 0;
     }
     workspace.changeAtLeisure(new Change.CheckpointTaken());
@@ -83,11 +86,13 @@ final class ArchiveKeeper {
             PERIOD,
             (reply, _) -> {
               if (reply != null && archive.history().equals(history)) {
+                // A new archivist has no error until it has tried.
+                error = reply.error() != null || reply.publishedMillis() > publishedMillis ? reply.error() : error;
                 progress = reply;
                 publishedMillis = Math.max(publishedMillis, reply.publishedMillis());
               }
               strikes = reply == null || reply.index() < expected ? strikes + 1 : 0;
-              if (strikes >= MOST_STRIKES) {
+              if (strikes >= MOST_STRIKES || (reply != null && reply.isStuck())) {
                 strikes = 0;
                 failing = archivist.name();
               }
@@ -166,6 +171,6 @@ final class ArchiveKeeper {
         Math.max(0, workspace.wallClockMillis() - since),
         latest.otherClaims(),
         latest.activity(),
-        latest.error());
+        isCurrent ? error : null);
   }
 }

@@ -1,4 +1,5 @@
 package io.tallow.coordinator.leader;
+import io.tallow.coordinator.procedures.Context;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
@@ -139,7 +140,8 @@ public final class Relocation {
 
   private static void setBackupsApart(Workspace workspace) {
     for (Procedure<Task> procedure : List.copyOf(workspace.ledger().unfinished())) {
-      Task step = Backup.apartFromOriginal(workspace.context(), procedure.step());
+      Context context = workspace.context();
+ Task step = ChangeArchive.apartFromOriginal(context, Backup.apartFromOriginal(context, procedure.step()));
       if (step instanceof Backup.Plan) {
         // It would take the original's latest backup for its own, follow it and prune it.
         workspace.executor().cancel(procedure.id(), BACKUP_NOT_BEGUN);

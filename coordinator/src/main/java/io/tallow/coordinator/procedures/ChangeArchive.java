@@ -1,4 +1,5 @@
 package io.tallow.coordinator.procedures;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.state.Change;
 import io.tallow.disk.backup.ArchiveFolder;
@@ -48,6 +49,11 @@ public sealed interface ChangeArchive extends Task {
             new Change.ArchiveSet(archive.forked(ArchiveFolder.newHistory(context.random()))));
   }
 
+  /** A copy and its original must not both begin the history that a start has chosen. */
+  static Task apartFromOriginal(Context context, Task step) {
+    return step instanceof Claim claim ? new Claim(claim.request, ArchiveFolder.newHistory(context.random())) : step;
+  }
+
   /** The cluster's archive, running or not, if it is in this folder. */
   static Optional<ArchiveState> in(Context context, String folder) {
     return Optional.ofNullable(context.state().archive())
@@ -72,17 +78,28 @@ public sealed interface ChangeArchive extends Task {
                 + present.folder()
                 + "; run tallow archive stop first");
       }
+      Optional<ArchiveState> before = in(context, path);
       return inFolder(
           context,
           path,
-          folder -> folder.reserve().thenCompose(_ -> folder.claims()),
-          claims ->
+          folder ->
+              folder
+                  .reserve()
+                  .thenCompose(_ -> before.map(own -> canGoOn(folder, own)).orElse(completedFuture(false))),
+          goesOn ->
               in(context, path)
-                  .filter(own -> own.head() == null || claims.contains(own.history()))
+                  .filter(_ -> goesOn)
                   .map(own -> context.done(start(context, own, request)))
-                  .orElseGet(() ->
-                      context.next(
-                          new Claim(request, ArchiveFolder.newHistory(context.random())))));
+                  .orElseGet(() -> context.next(new Claim(request, ArchiveFolder.newHistory(context.random())))));
+    }
+
+    /** False if the history has been forgotten. One without a round may have yet to claim. */
+    private static CompletableFuture<Boolean> canGoOn(ArchiveFolder folder, ArchiveState own) {
+      return folder
+          .claims()
+          .thenCombine(
+              folder.floor(own.history()),
+              (claims, floor) -> floor <= own.nextRound() && (own.head() == null || claims.contains(own.history())));
     }
   }
 

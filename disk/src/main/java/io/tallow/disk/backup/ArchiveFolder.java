@@ -72,6 +72,14 @@ public record ArchiveFolder(BackupFolder files) {
         });
   }
 
+  /** The oldest round of a history that may be read, as far as that has been published. */
+  public CompletableFuture<Long> floor(String history) {
+    return files
+        .list(floorsOf(history))
+        .thenApply(names ->
+            names.stream().filter(name -> name.matches("\\d{1,18}")).mapToLong(Long::parseLong).max().orElse(0));
+  }
+
   /** Those that have any file. */
   public CompletableFuture<List<String>> histories() {
     return historiesIn(HISTORIES);

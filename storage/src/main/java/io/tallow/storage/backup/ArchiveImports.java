@@ -1,4 +1,8 @@
 package io.tallow.storage.backup;
+import io.tallow.disk.backup.Parcel;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -148,6 +152,7 @@ final class ArchiveImports {
     final ArchiveFolder folder;
     private final Archived.Region region;
     private final Map<ObjectName, Place> places = new HashMap<>();
+ private final Set<Place> readInPart = new LinkedHashSet<>();
 
     Source(String path, Archived.Region region) {
       folder = new ArchiveFolder(services.loop(), path);
@@ -161,7 +166,8 @@ final class ArchiveImports {
           () ->
               readListing()
                   .thenCompose(_ -> CheckpointedRegion.rebuild(services, region.checkpoint(), this))
-                  .thenCompose(use));
+                  .thenCompose(use)
+.exceptionallyComposeAsync(this::explain, services.loop()));
     }
 
     private CompletableFuture<?> readListing() {
@@ -211,13 +217,26 @@ final class ArchiveImports {
       return place;
     }
 
-    /** A checksum covers a whole object. */
+    /** A place's checksum covers a whole object. The engine verifies the parts that it reads. */
     @Override
     public CompletableFuture<byte[]> object(ObjectName name, int offset, int length) {
-      return reads
-          .read(folder, placeOf(name))
-          .thenApply(bytes ->
-              Arrays.copyOfRange(bytes, offset, length < 0 ? bytes.length : offset + length));
+      Place place = placeOf(name);
+      if (length < 0 || place.length() <= ArchiveReads.BLOCK_BYTES) {
+        return reads
+            .read(folder, place)
+            .thenApply(bytes -> Arrays.copyOfRange(bytes, offset, length < 0 ? bytes.length : offset + length));
+      }
+      readInPart.add(place);
+      return folder.files().read(place.file(), place.offset() + offset, length, new Parcel());
+    }
+
+    /** The engine cannot name the file of a part that it has found damaged. */
+    private <R> CompletableFuture<R> explain(Throwable failure) {
+      CompletableFuture<?> verified = completedFuture(Done.DONE);
+      for (Place place : readInPart) {
+        verified = verified.thenCompose(_ -> folder.read(place));
+      }
+      return verified.thenCompose(_ -> failedFuture(failure));
     }
 
     @Override

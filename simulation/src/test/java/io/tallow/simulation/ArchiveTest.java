@@ -1,11 +1,9 @@
 package io.tallow.simulation;
-import io.tallow.coordinator.procedures.ChangeArchive;
-import java.util.Arrays;
-import java.util.Comparator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.coordinator.procedures.ChangeArchive;
 import io.tallow.coordinator.state.Region;
 import io.tallow.procedure.Failure;
 import io.tallow.simulation.CheckpointsUnderFaultsTest.Fault;
@@ -24,7 +22,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -401,7 +401,9 @@ final class ArchiveTest extends SqlStage {
     stage.world.runFor(MINUTE);
     String forgotten = archive.history();
     // As another cluster leaves it, which has pruned all of it.
-    Path floors = Files.createDirectories(archive.folder().resolve("data/histories/" + forgotten + "/floors"));
+    Path floors =
+        Files.createDirectories(
+            archive.folder().resolve("data/histories/" + forgotten + "/floors"));
     Files.createFile(floors.resolve("999999999999999999"));
     assertThat(forget(forgotten)).isEmpty();
     start(MINUTE);
@@ -412,7 +414,8 @@ final class ArchiveTest extends SqlStage {
   @Test
   void aStartThatARebootInterruptsTakesAnotherHistory() {
     List<Machine> all = stage.cluster.machines();
-    stage.atCommit(() -> stage.isAt("start_archive", "claim"), () -> all.forEach(Machine::losePower));
+    stage.atCommit(
+        () -> stage.isAt("start_archive", "claim"), () -> all.forEach(Machine::losePower));
     stage.start(new Operation.StartArchive(root.toString(), 60_000));
     stage.until("the blackout", () -> all.stream().noneMatch(Machine::isRunning));
     String chosen = ((ChangeArchive.Claim) stage.running("start_archive").step()).history();
@@ -424,7 +427,10 @@ final class ArchiveTest extends SqlStage {
   void anArchivistThatCannotReachAWriterGivesWay() {
     begin(Duration.ofDays(1));
     Machine archivist =
-        stage.cluster.machines(Role.COORDINATOR).stream().filter(each -> !each.equals(stage.leader())).findFirst().orElseThrow();
+        stage.cluster.machines(Role.COORDINATOR).stream()
+            .filter(each -> !each.equals(stage.leader()))
+            .findFirst()
+            .orElseThrow();
     for (Machine node : stage.cluster.machines()) {
       if (!stage.cluster.machines(Role.COORDINATOR).contains(node)) {
         stage.world.links().cutBothWays(archivist.address(), node.address());
@@ -445,7 +451,10 @@ final class ArchiveTest extends SqlStage {
     run("INSERT INTO t VALUES (now(), 'a', 1, '')");
     archive.awaitRound();
     assertThat(sumAt(null)).isEqualTo(20_001);
-    Path largest = archive.files().stream().max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+    Path largest =
+        archive.files().stream()
+            .max(Comparator.comparingLong(file -> file.toFile().length()))
+            .orElseThrow();
     byte[] bytes = Files.readAllBytes(largest);
     assertThat(bytes.length).isGreaterThan(200_000);
     Arrays.fill(bytes, 10_000, bytes.length - 100, (byte) 7);

@@ -1,8 +1,8 @@
 package io.tallow.simulation;
-import io.tallow.wire.Archived;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.Archived;
 import io.tallow.wire.Operation;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,7 +53,10 @@ final class BackupAfterLossTest extends SqlStage {
     var archive = StageArchive.start(stage, folder);
     String before = archive.history();
     Runnable loseLaterEntries = stage.consensus.rollBackLater();
-    run("CREATE TABLE lost (id BIGINT PRIMARY KEY)", "INSERT INTO lost VALUES (1)", "DELETE FROM farms WHERE id = 1");
+    run(
+        "CREATE TABLE lost (id BIGINT PRIMARY KEY)",
+        "INSERT INTO lost VALUES (1)",
+        "DELETE FROM farms WHERE id = 1");
     archive.awaitRound();
     stage.acceptLoss(stage.leader(), loseLaterEntries);
     stage.world.runFor(Duration.ofSeconds(15));
@@ -73,7 +76,8 @@ final class BackupAfterLossTest extends SqlStage {
     loseTheRecordOfCorrections();
     stage.world.runFor(Duration.ofMinutes(4));
     assertThat(archive.report().lagMillis()).isLessThan(15_000);
-    assertThat(archive.tryRestore("copy", DATABASE, archive.latest(), null)).contains("\"farms\" had yet to recover");
+    assertThat(archive.tryRestore("copy", DATABASE, archive.latest(), null))
+        .contains("\"farms\" had yet to recover");
     archive.restore("other", Stage.DATABASE, archive.latest(), null);
   }
 

@@ -33,7 +33,7 @@ public sealed interface ArchivistRequest<R> extends Request<R> {
       List<String> otherClaims,
       String activity,
       @Nullable String error,
- boolean isStuck) {}
+      boolean isStuck) {}
 
   @Since(6)
   record FindPoint(String folder, Archived.Wish wish) implements ArchivistRequest<Archived.Point> {}

@@ -132,6 +132,13 @@ public final class FleetOptions {
   public boolean rollups;
 
   @Option(
+      names = "--archive",
+      paramLabel = "FOLDER",
+      description =
+          "Archive the cluster to this folder or s3:// address, and report the worst lag.")
+  public @Nullable String archive;
+
+  @Option(
       names = "--outside-faults",
       paramLabel = "SECONDS",
       description =

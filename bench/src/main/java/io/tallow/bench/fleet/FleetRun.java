@@ -60,6 +60,7 @@ public final class FleetRun implements AutoCloseable {
   private Steady steady = new Steady(0, 0, 0, 0, 0, Map.of());
   private final Watch watch;
   private final Surges surges;
+  private final ArchiveWatch archive;
   private List<FleetResult.Cost> costs = List.of();
   private double highestMultiple = -1;
 
@@ -77,6 +78,7 @@ public final class FleetRun implements AutoCloseable {
     load = new Load(options, gateways, history(options));
     var random = new SplittableRandom(Hashes.of(options.seed, options.shard.index()));
     view = new ClusterView(load);
+    archive = new ArchiveWatch(load);
     writes = new WriteLoad(load, options.backlog);
     queries = new QueryLoad(load, random.split());
     schemaChanges = new SchemaLoad(load, random.split());
@@ -110,6 +112,12 @@ public final class FleetRun implements AutoCloseable {
     Parallel.forEach(
         probes, 8, probe -> probe.findFarmNames(view.countRegions(probe.tenant(), fleet.tables())));
     preload();
+    if (options.archive != null) {
+      long began = Clock.now();
+      archive.start(options.archive);
+      say("the archive holds the history after %s s", format(Clock.secondsSince(began)));
+      repeat(Clock.now(), 500, archive::look);
+    }
     view.forgetFailovers();
     if (options.peak) {
       Pause.sleep(LATE_START);
@@ -186,6 +194,9 @@ public final class FleetRun implements AutoCloseable {
     } catch (IOException failure) {
       // What was measured up to here is still worth a report.
       load.measurements.problem(failure);
+    }
+    if (options.archive != null) {
+      say("the archive was at most %d s behind", archive.mostLagSeconds());
     }
   }
 

@@ -1,5 +1,4 @@
 package io.tallow.coordinator.archive;
-import java.util.Map;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +20,7 @@ import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

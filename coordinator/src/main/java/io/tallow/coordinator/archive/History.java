@@ -175,7 +175,8 @@ record History(ArchiveFolder folder, String id) {
     for (int i = 1; i < rounds.size(); i++) {
       if (rounds.get(i).previousMillis() != rounds.get(i - 1).millis()) {
         throw files()
-            .unusable("round %d of history %s does not follow the one before it; two clusters have written it"
+            .unusable(
+                "round %d of history %s does not follow the one before it; two clusters have written it"
                     .formatted(rounds.get(i).number(), id));
       }
     }
@@ -205,8 +206,8 @@ record History(ArchiveFolder folder, String id) {
   }
 
   CompletableFuture<Long> floor() {
- return folder.floor(id);
- }
+    return folder.floor(id);
+  }
 
   /** Encodes off the loop, since a catalog may be large. Gives the new file's name. */
   CompletableFuture<String> write(long round, Supplier<byte[]> encoder) {

@@ -96,10 +96,10 @@ final class Holdings {
   }
 
   boolean hasNewManifests() {
- return !newManifests.isEmpty();
- }
+    return !newManifests.isEmpty();
+  }
 
- /** What has been added since they were loaded. */
+  /** What has been added since they were loaded. */
   Image news() {
     return new Image(
         List.copyOf(newManifests),

@@ -22,8 +22,8 @@ public record Round(
     long number,
     long stamp,
     long millis,
- long previousMillis,
- long firstStamp,
+    long previousMillis,
+    long firstStamp,
     List<byte[]> entries,
     Holdings.Image holdings,
     @Nullable Base base) {

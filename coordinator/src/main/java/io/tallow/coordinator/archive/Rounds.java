@@ -39,7 +39,7 @@ final class Rounds {
   private static final Duration PERIOD = Duration.ofSeconds(10);
   private static final Duration LONGEST_CHAIN = Duration.ofMinutes(10);
   private static final int LEAST_CHAINS_KEPT = 4;
- private static final int MOST_FAILURES = 4;
+  private static final int MOST_FAILURES = 4;
   private static final Backoff AFTER_FAILURE =
       Backoff.doubling(Duration.ofMillis(500), Duration.ofSeconds(4));
   private static final Duration COMMIT_LIMIT = Duration.ofSeconds(10);
@@ -97,7 +97,8 @@ final class Rounds {
         publishedMillis,
         otherClaims,
         activity,
-        error != null ? error : pruning.error(), isStuck());
+        error != null ? error : pruning.error(),
+        isStuck());
   }
 
   /**
@@ -159,12 +160,16 @@ final class Rounds {
             : completedFuture(Done.DONE);
     return claimed
         .thenCompose(_ -> history.folder().requireClaim(history.id()))
-        .thenAccept(claims -> otherClaims = claims.stream().filter(id -> !id.equals(history.id())).toList())
+        .thenAccept(
+            claims -> otherClaims = claims.stream().filter(id -> !id.equals(history.id())).toList())
         .thenCompose(_ -> history.floor())
         .thenAccept(floor -> {
           // It was forgotten before its first round, and has claimed again since.
           if (floor > archive.nextRound()) {
-            throw history.files().unusable("history " + history.id() + " was forgotten; run tallow archive start again");
+            throw history
+                .files()
+                .unusable(
+                    "history " + history.id() + " was forgotten; run tallow archive start again");
           }
         });
   }
@@ -310,7 +315,9 @@ final class Rounds {
                       Round.FORMAT,
                       number,
                       checkpoint.stamp(),
-                      checkpoint.millis(), last == null ? 0 : last.millis(), firstStamp,
+                      checkpoint.millis(),
+                      last == null ? 0 : last.millis(),
+                      firstStamp,
                       entries.stream().map(Noted::bytes).toList(),
                       news,
                       whole.orElse(null));

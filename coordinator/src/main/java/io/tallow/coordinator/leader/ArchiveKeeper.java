@@ -32,7 +32,7 @@ final class ArchiveKeeper {
   private String history = "";
   private ArchivistRequest.Progress progress = UNKNOWN;
   private long publishedMillis;
- private @Nullable String error;
+  private @Nullable String error;
 
   /** It is passed over for as long as there is another. */
   private @Nullable String failing;
@@ -58,7 +58,7 @@ final class ArchiveKeeper {
     ArchiveState archive = workspace.committed().cluster().archive();
     if (archive == null || !archive.isRunning()) {
       progress = UNKNOWN;
- error = null;
+      error = null;
       isAwake = false;
       return;
     }
@@ -66,7 +66,7 @@ final class ArchiveKeeper {
     if (!archive.history().equals(history)) {
       history = archive.history();
       progress = UNKNOWN;
- error = null;
+      error = null;
       publishedMillis = 0;
     }
     workspace.changeAtLeisure(new Change.CheckpointTaken());
@@ -87,7 +87,10 @@ final class ArchiveKeeper {
             (reply, _) -> {
               if (reply != null && archive.history().equals(history)) {
                 // A new archivist has no error until it has tried.
-                error = reply.error() != null || reply.publishedMillis() > publishedMillis ? reply.error() : error;
+                error =
+                    reply.error() != null || reply.publishedMillis() > publishedMillis
+                        ? reply.error()
+                        : error;
                 progress = reply;
                 publishedMillis = Math.max(publishedMillis, reply.publishedMillis());
               }

@@ -1,10 +1,10 @@
 package io.tallow.coordinator.leader;
-import io.tallow.coordinator.procedures.Context;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.procedures.ChangeArchive;
+import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -141,7 +141,9 @@ public final class Relocation {
   private static void setBackupsApart(Workspace workspace) {
     for (Procedure<Task> procedure : List.copyOf(workspace.ledger().unfinished())) {
       Context context = workspace.context();
- Task step = ChangeArchive.apartFromOriginal(context, Backup.apartFromOriginal(context, procedure.step()));
+      Task step =
+          ChangeArchive.apartFromOriginal(
+              context, Backup.apartFromOriginal(context, procedure.step()));
       if (step instanceof Backup.Plan) {
         // It would take the original's latest backup for its own, follow it and prune it.
         workspace.executor().cancel(procedure.id(), BACKUP_NOT_BEGUN);

@@ -1,4 +1,5 @@
 package io.tallow.coordinator.procedures;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.state.Change;
@@ -51,7 +52,9 @@ public sealed interface ChangeArchive extends Task {
 
   /** A copy and its original must not both begin the history that a start has chosen. */
   static Task apartFromOriginal(Context context, Task step) {
-    return step instanceof Claim claim ? new Claim(claim.request, ArchiveFolder.newHistory(context.random())) : step;
+    return step instanceof Claim claim
+        ? new Claim(claim.request, ArchiveFolder.newHistory(context.random()))
+        : step;
   }
 
   /** The cluster's archive, running or not, if it is in this folder. */
@@ -85,12 +88,15 @@ public sealed interface ChangeArchive extends Task {
           folder ->
               folder
                   .reserve()
-                  .thenCompose(_ -> before.map(own -> canGoOn(folder, own)).orElse(completedFuture(false))),
+                  .thenCompose(
+                      _ -> before.map(own -> canGoOn(folder, own)).orElse(completedFuture(false))),
           goesOn ->
               in(context, path)
                   .filter(_ -> goesOn)
                   .map(own -> context.done(start(context, own, request)))
-                  .orElseGet(() -> context.next(new Claim(request, ArchiveFolder.newHistory(context.random())))));
+                  .orElseGet(() ->
+                      context.next(
+                          new Claim(request, ArchiveFolder.newHistory(context.random())))));
     }
 
     /** False if the history has been forgotten. One without a round may have yet to claim. */
@@ -99,7 +105,9 @@ public sealed interface ChangeArchive extends Task {
           .claims()
           .thenCombine(
               folder.floor(own.history()),
-              (claims, floor) -> floor <= own.nextRound() && (own.head() == null || claims.contains(own.history())));
+              (claims, floor) ->
+                  floor <= own.nextRound()
+                      && (own.head() == null || claims.contains(own.history())));
     }
   }
 

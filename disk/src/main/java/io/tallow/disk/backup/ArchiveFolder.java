@@ -77,7 +77,11 @@ public record ArchiveFolder(BackupFolder files) {
     return files
         .list(floorsOf(history))
         .thenApply(names ->
-            names.stream().filter(name -> name.matches("\\d{1,18}")).mapToLong(Long::parseLong).max().orElse(0));
+            names.stream()
+                .filter(name -> name.matches("\\d{1,18}"))
+                .mapToLong(Long::parseLong)
+                .max()
+                .orElse(0));
   }
 
   /** Those that have any file. */

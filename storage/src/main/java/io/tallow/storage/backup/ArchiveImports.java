@@ -1,13 +1,11 @@
 package io.tallow.storage.backup;
-import io.tallow.disk.backup.Parcel;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.disk.SharedLog;
 import io.tallow.disk.backup.ArchiveFolder;
+import io.tallow.disk.backup.Parcel;
 import io.tallow.model.ObjectName;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.storage.region.CheckpointedRegion;
@@ -27,8 +25,10 @@ import io.tallow.wire.RegionCheckpoint;
 import io.tallow.wire.RegionRequest;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -152,7 +152,7 @@ final class ArchiveImports {
     final ArchiveFolder folder;
     private final Archived.Region region;
     private final Map<ObjectName, Place> places = new HashMap<>();
- private final Set<Place> readInPart = new LinkedHashSet<>();
+    private final Set<Place> readInPart = new LinkedHashSet<>();
 
     Source(String path, Archived.Region region) {
       folder = new ArchiveFolder(services.loop(), path);
@@ -167,7 +167,7 @@ final class ArchiveImports {
               readListing()
                   .thenCompose(_ -> CheckpointedRegion.rebuild(services, region.checkpoint(), this))
                   .thenCompose(use)
-.exceptionallyComposeAsync(this::explain, services.loop()));
+                  .exceptionallyComposeAsync(this::explain, services.loop()));
     }
 
     private CompletableFuture<?> readListing() {
@@ -224,7 +224,8 @@ final class ArchiveImports {
       if (length < 0 || place.length() <= ArchiveReads.BLOCK_BYTES) {
         return reads
             .read(folder, place)
-            .thenApply(bytes -> Arrays.copyOfRange(bytes, offset, length < 0 ? bytes.length : offset + length));
+            .thenApply(bytes ->
+                Arrays.copyOfRange(bytes, offset, length < 0 ? bytes.length : offset + length));
       }
       readInPart.add(place);
       return folder.files().read(place.file(), place.offset() + offset, length, new Parcel());

@@ -96,7 +96,8 @@ final class JvmSizing {
       flags.add("-XX:G1HeapRegionSize=4m");
     }
     // A storage node with less than a core never earns back what the optimizing compiler costs.
-    if (small || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
+    // Nor does a disk node on one core, whose work is mostly the kernel's.
+    if (small || (cores == 1 && kind == NodeKind.DISK) || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
       flags.addAll(QUICK_COMPILER_ONLY);
       flags.addAll(FEW_WAKE_UPS);
       if (cores > 1 && heap <= MODEST_HEAP_MEGABYTES) {

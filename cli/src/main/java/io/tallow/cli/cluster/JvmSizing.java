@@ -97,7 +97,9 @@ final class JvmSizing {
     }
     // A storage node with less than a core never earns back what the optimizing compiler costs.
     // Nor does a disk node on one core, whose work is mostly the kernel's.
-    if (small || (cores == 1 && kind == NodeKind.DISK) || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
+    if (small
+        || (cores == 1 && kind == NodeKind.DISK)
+        || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
       flags.addAll(QUICK_COMPILER_ONLY);
       flags.addAll(FEW_WAKE_UPS);
       if (cores > 1 && heap <= MODEST_HEAP_MEGABYTES) {

@@ -78,6 +78,9 @@ record StartCache(Release release, Path folder, boolean forZgc) {
     try {
       rehearse(drafts, data, niceness);
       for (String name : List.of(STORAGE, GENERAL)) {
+        if (forZgc) {
+          archiveListedClasses(drafts.resolve(name), niceness);
+        }
         drafts.resolve(name).toFile().setReadable(true, false);
         Files.move(drafts.resolve(name), file(name), StandardCopyOption.ATOMIC_MOVE);
       }
@@ -109,12 +112,39 @@ record StartCache(Release release, Path folder, boolean forZgc) {
   }
 
   private ProcessBuilder recording(Path output, int niceness, String... arguments) {
+    String flag =
+        forZgc ? "-XX:DumpLoadedClassList=" + listFor(output) : "-XX:AOTCacheOutput=" + output;
+    ProcessBuilder jvm = jvm(niceness, List.of(flag));
+    jvm.command().add("optimize");
+    jvm.command().addAll(List.of(arguments));
+    return jvm;
+  }
+
+  /**
+   * A cache that is recorded under ZGC has no lambdas, and a node would generate about 700. An
+   * archive of listed classes has them, and the JVM takes it under the same flag. See
+   * journal/the-cost-of-a-restart.md.
+   */
+  private void archiveListedClasses(Path output, int niceness) throws IOException {
+    Programs.run(
+        jvm(
+            niceness,
+            List.of(
+                "-Xshare:dump",
+                "-XX:SharedClassListFile=" + listFor(output),
+                "-XX:SharedArchiveFile=" + output)));
+  }
+
+  private static String listFor(Path output) {
+    return output + ".classes";
+  }
+
+  private ProcessBuilder jvm(int niceness, List<String> flags) {
     List<String> command = new ArrayList<>(List.of("nice", "-n", Integer.toString(niceness)));
     // A heap under 32 GB gives the cache the compressed pointers that nodes without ZGC use.
     String collector = forZgc ? JvmSizing.ZGC : "-XX:+UseG1GC";
-    command.addAll(release.command(List.of("-Xmx512m", collector, "-XX:AOTCacheOutput=" + output)));
-    command.add("optimize");
-    command.addAll(List.of(arguments));
+    command.addAll(
+        release.command(Stream.concat(Stream.of("-Xmx512m", collector), flags.stream()).toList()));
     var builder = new ProcessBuilder(command);
     // The settings of a real cluster must not reach the rehearsal's nodes.
     builder.environment().keySet().removeIf(name -> name.startsWith("TALLOW_"));

@@ -257,7 +257,9 @@ final class Roles {
     if (!shared.clientsUseTls() || certificate == null || key == null) {
       return null;
     }
-    return SslContextBuilder.forServer(certificate.toFile(), key.toFile()).keyStoreType(Credentials.KEY_STORE).build();
+    return SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+        .keyStoreType(Credentials.KEY_STORE)
+        .build();
   }
 
   /** Returns the file that an option names, or else the standard one among the credentials. */

@@ -25,12 +25,23 @@ final class BlindTime {
         .orElse(Double.NaN);
   }
 
+  /**
+   * As {@link #of}, but until the regions that were not struck had also been asked and answered.
+   */
+  static double ofAllRegions(Fault fault, List<Round> rounds) {
+    return rounds.stream()
+        .filter(round -> round.isFollowUp() && round.start() >= fault.since())
+        .filter(round -> round.start() <= fault.end())
+        .mapToDouble(round -> (round.end() - fault.since()) / 1e6)
+        .reduce(of(fault, rounds), Math::max);
+  }
+
   /** In seconds, or NaN if some tenant finished no probe that began after the fault. */
   static double of(Fault fault, List<Round> rounds) {
     Map<String, Long> firstEnds = new HashMap<>();
     long blind = 0;
     for (Round round : rounds) {
-      if (round.start() >= fault.since()) {
+      if (round.start() >= fault.since() && !round.isFollowUp()) {
         firstEnds.merge(round.tenant(), round.end(), Math::min);
         // The harm may come later than the time given, so a later, longer round counts too.
         if (round.start() <= fault.end()) {

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /** What the system tables say about a cluster. */
 final class ClusterView {
-  record Region(long id, String database, String node) {}
+  record Region(long id, String database, String table, String node) {}
 
   private final Gateways gateways;
   private final String database;
@@ -33,10 +33,14 @@ final class ClusterView {
   }
 
   List<Region> regions() throws IOException {
-    Rows rows = ask("SELECT region_id, database, node FROM system.regions");
+    Rows rows = ask("SELECT region_id, database, table_name, node FROM system.regions");
     return IntStream.range(0, rows.size())
         .mapToObj(row ->
-            new Region(rows.integer(row, 0), rows.text(row, 1), String.valueOf(rows.cell(row, 2))))
+            new Region(
+                rows.integer(row, 0),
+                rows.text(row, 1),
+                rows.text(row, 2),
+                String.valueOf(rows.cell(row, 3))))
         .toList();
   }
 

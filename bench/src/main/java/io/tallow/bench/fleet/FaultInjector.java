@@ -160,11 +160,15 @@ final class FaultInjector {
     List<String> names = namesOf(struckNodes);
     List<Region> hit =
         view.regions().stream().filter(region -> names.contains(region.node())).toList();
-    beginPhase(hit);
-    AtomicInteger unanswered = startSchemaChanges(hit);
-
     // A gateway that is only slow or cut off still counts as a survivor.
     boolean stops = Set.of(Action.KILL, Action.CRASH, Action.STALL, Action.SERIES).contains(action);
+    boolean clean = stops || action == Action.PAUSE;
+    boolean struckFirst = stops && !hit.isEmpty();
+    if (struckFirst) {
+      TenantProbe.roundOf(hit, probes);
+    }
+    beginPhase(hit);
+    AtomicInteger unanswered = startSchemaChanges(hit);
     Closeable gatewaysStruck = markGateways(stops ? names : List.of());
 
     long start = Clock.now();
@@ -172,8 +176,11 @@ final class FaultInjector {
     int unfinishedChanges = unanswered.get();
     long plannedEnd = start + lengthOf(action);
     long end;
-    boolean clean = stops || action == Action.PAUSE;
-    Future<?> probing = load.start(() -> probe(clean ? start : plannedEnd));
+    Future<?> probing =
+        load.start(
+            struckFirst
+                ? () -> TenantProbe.roundOfStruckFirst(hit, probes)
+                : () -> probe(clean ? start : plannedEnd));
     try (gatewaysStruck;
         Closeable _ = struck.undo()) {
       if (action == Action.KILL || action == Action.CRASH || action == Action.STALL) {

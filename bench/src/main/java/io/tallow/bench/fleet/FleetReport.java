@@ -60,7 +60,8 @@ public final class FleetReport {
   public boolean passed() {
     return Stream.of(Problem.values()).allMatch(kind -> count(kind) == 0)
         && episodes.stream().allMatch(Episode::recovered)
-        && faults.stream().allMatch(fault -> BlindTime.of(fault, rounds) <= promisedSeconds(fault));
+        && faults.stream()
+            .allMatch(fault -> BlindTime.ofAllRegions(fault, rounds) <= promisedSeconds(fault));
   }
 
   /** The promise is for the failure of one host. */
@@ -216,6 +217,7 @@ public final class FleetReport {
             "Median",
             "Worst",
             "Probe alone",
+            "All asked",
             "Worst p99, ms",
             "Slowest, s",
             "Calm after, s",
@@ -231,6 +233,10 @@ public final class FleetReport {
                 BlindTime.of(sorted.get(sorted.size() / 2), rounds),
                 BlindTime.of(sorted.getLast(), rounds),
                 BlindTime.ofProbeAlone(sorted.getLast(), rounds),
+                sorted.stream()
+                    .mapToDouble(each -> BlindTime.ofAllRegions(each, rounds))
+                    .max()
+                    .orElseThrow(),
                 sorted.stream().mapToDouble(timeline::p99Millis).max().orElseThrow(),
                 sorted.stream().mapToDouble(timeline::slowestSeconds).max().orElseThrow(),
                 sorted.stream().mapToDouble(timeline::secondsUntilCalm).max().orElseThrow(),

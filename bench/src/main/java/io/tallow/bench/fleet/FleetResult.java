@@ -97,8 +97,13 @@ public record FleetResult(
     }
   }
 
-  /** From the start of a probe until all regions of its tenant had taken a write and answered. */
-  public record Round(String tenant, long start, long end) {}
+  /**
+   * From the start of a probe until all regions of its tenant had taken a write, and those that it
+   * asked had answered.
+   *
+   * @param isFollowUp whether it asks all regions, after a round that asked only the struck ones
+   */
+  public record Round(String tenant, long start, long end, boolean isFollowUp) {}
 
   public record Failover(String node, long start) {}
 

@@ -8,7 +8,13 @@ import java.util.List;
 
 /** A question about the fleet, which knows the right answer. */
 sealed interface Query
-    permits RawQuery, LatestQuery, TotalsQuery, PowerQuery, SteepestRampQuery, GridNodeQuery {
+    permits RawQuery,
+        TotalsQuery.OfFarms,
+        LatestQuery,
+        TotalsQuery,
+        PowerQuery,
+        SteepestRampQuery,
+        GridNodeQuery {
   String sql();
 
   /** Checks the rows that belong to these farms. */

@@ -1,6 +1,9 @@
 package io.tallow.bench.fleet;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.tallow.bench.data.LineBuffer;
+import io.tallow.bench.fleet.ClusterView.Region;
 import io.tallow.bench.fleet.FleetResult.Round;
 import io.tallow.bench.fleet.TotalsQuery.Grouping;
 import io.tallow.bench.load.Clock;
@@ -11,13 +14,19 @@ import io.tallow.client.Reply;
 import io.tallow.client.Rows;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets an acknowledged write and a right last-hour answer from every region of one tenant. One
@@ -29,7 +38,10 @@ final class TenantProbe {
 
   private final Load load;
   private final Tenant tenant;
-  private final List<String> farmNames = new ArrayList<>();
+
+  /** Made-up farms, with the regions that each writes to. */
+  private final Map<String, Set<Long>> regionsByFarm = new LinkedHashMap<>();
+
   private final List<Round> rounds = new CopyOnWriteArrayList<>();
 
   TenantProbe(Load load, Tenant tenant) {
@@ -69,8 +81,9 @@ final class TenantProbe {
     Request write = write(List.of(name), (load.origin - 1) * Clock.SECOND);
     Reply reply = load.gateways.send(Collector.traced(write)).orThrow();
     synchronized (this) {
-      if (reached.addAll(Collector.tracedRegions(reply))) {
-        farmNames.add(name);
+      Set<Long> written = Collector.tracedRegions(reply);
+      if (reached.addAll(written)) {
+        regionsByFarm.put(name, written);
       }
     }
   }
@@ -81,49 +94,115 @@ final class TenantProbe {
 
   /** A round whose time counts from an earlier moment. */
   void roundSince(long since) throws IOException {
-    askSince(since).run();
+    askSince(since, null, false).run();
   }
 
   /** One round of every probe. Checking an answer takes time, so it waits until all have come. */
   static void roundOfAll(List<TenantProbe> probes) throws IOException {
+    check(askAll(probes, null, false));
+  }
+
+  /** The same, but it queries only some regions. It still writes to all. */
+  static void roundOf(List<Region> struck, List<TenantProbe> probes) throws IOException {
+    check(askAll(probes, struck, false));
+  }
+
+  /** Asking all regions takes about as long as a failover, so the others come afterwards. */
+  static void roundOfStruckFirst(List<Region> struck, List<TenantProbe> probes) throws IOException {
+    List<Load.Task> checks = askAll(probes, struck, false);
+    checks.addAll(askAll(probes, null, true));
+    check(checks);
+  }
+
+  private static List<Load.Task> askAll(
+      List<TenantProbe> probes, @Nullable List<Region> only, boolean isFollowUp)
+      throws IOException {
     List<Load.Task> checks = new CopyOnWriteArrayList<>();
-    Parallel.forEach(probes, probes.size(), probe -> checks.add(probe.askSince(Clock.now())));
+    Parallel.forEach(
+        probes, probes.size(), probe -> checks.add(probe.askSince(Clock.now(), only, isFollowUp)));
+    return checks;
+  }
+
+  private static void check(List<Load.Task> checks) throws IOException {
     Parallel.forEach(checks, CHECKS_AT_ONCE, Load.Task::run);
   }
 
+  /** A query on its way, and the made-up farms that it reads. */
+  private record Asked(Question question, Collection<String> farms, Future<Reply> answer) {}
+
   /** Records a round, and returns the check of its answers. */
-  private Load.Task askSince(long since) throws IOException {
+  private Load.Task askSince(long since, @Nullable List<Region> only, boolean isFollowUp)
+      throws IOException {
     long start = Clock.now();
     Window hour = load.lastHour();
     long written =
         rounds.stream().filter(each -> hour.contains(each.start() / Clock.SECOND)).count();
-    var questions = new ArrayList<Question>();
-    var answers = new ArrayList<Future<Reply>>();
-    Future<Reply> acknowledgement = load.gateways.sendImpatiently(write(farmNames, start));
+    var all = new ArrayList<Asked>();
+    Future<Reply> acknowledgement =
+        load.gateways.sendImpatiently(write(regionsByFarm.keySet(), start));
     for (Table table : load.fleet.tables()) {
       var query = new TotalsQuery(table, null, 0, Grouping.BY_FARM, Window.HOUR, hour);
-      questions.add(new Question(load, query, tenant, load.collectorsOf(tenant)));
-      answers.add(load.gateways.sendImpatiently(questions.getLast().request()));
+      Set<Long> regions = only == null ? Set.of() : idsAmong(only, table);
+      if (only == null) {
+        all.add(ask(query, load.collectorsOf(tenant), regionsByFarm.keySet()));
+      } else if (!regions.isEmpty()) {
+        all.add(askOnly(regions, query));
+      }
     }
     Parallel.join(acknowledgement).orThrow();
-    for (Future<Reply> answer : answers) {
-      Parallel.join(answer);
+    for (Asked asked : all) {
+      Parallel.join(asked.answer);
     }
-    rounds.add(new Round(tenant.database(), since, Clock.now()));
+    rounds.add(new Round(tenant.database(), since, Clock.now(), isFollowUp));
     return () -> {
-      for (int index = 0; index < answers.size(); index++) {
-        Rows answer = questions.get(index).check(Parallel.join(answers.get(index)));
-        requireEarlierRounds(answer, written);
+      for (Asked asked : all) {
+        requireEarlierRounds(
+            asked.question.check(Parallel.join(asked.answer)), asked.farms, written);
       }
     };
   }
 
-  private void requireEarlierRounds(Rows answer, long written) throws WrongAnswerException {
+  private Set<Long> idsAmong(List<Region> regions, Table table) {
+    return regions.stream()
+        .filter(each -> each.database().equals(tenant.database()))
+        .filter(each -> each.table().equals(table.name()))
+        .map(Region::id)
+        .collect(toSet());
+  }
+
+  /** A region that no farm is known to write to, as after a split, calls for the whole table. */
+  private Asked askOnly(Set<Long> regions, TotalsQuery query) {
+    List<String> madeUp =
+        regionsByFarm.entrySet().stream()
+            .filter(farm -> !Collections.disjoint(regions, farm.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    Set<Long> known = regionsByFarm.values().stream().flatMap(Set::stream).collect(toSet());
+    if (!known.containsAll(regions)) {
+      return ask(query, load.collectorsOf(tenant), regionsByFarm.keySet());
+    }
+    List<Collector> farms =
+        load.collectorsOf(tenant).stream()
+            .filter(
+                each -> each.regions().isEmpty() || !Collections.disjoint(regions, each.regions()))
+            .toList();
+    List<String> names =
+        Stream.concat(madeUp.stream(), farms.stream().map(each -> each.farm().name())).toList();
+    return ask(new TotalsQuery.OfFarms(query, names), farms, madeUp);
+  }
+
+  private Asked ask(Query query, List<Collector> farms, Collection<String> madeUp) {
+    var question = new Question(load, query, tenant, farms);
+    return new Asked(question, madeUp, load.gateways.sendImpatiently(question.request()));
+  }
+
+  private void requireEarlierRounds(Rows answer, Collection<String> madeUp, long written)
+      throws WrongAnswerException {
     var counts = new HashMap<String, Long>();
     for (int row = 0; row < answer.size(); row++) {
       counts.merge(answer.text(row, 0), answer.integer(row, 2), Long::sum);
     }
-    for (String name : farmNames) {
+    for (String name : madeUp) {
       if (counts.getOrDefault(name, 0L) < written) {
         throw new WrongAnswerException(
             "%s in %s has %s of %d rows".formatted(name, tenant, counts.get(name), written));
@@ -131,7 +210,7 @@ final class TenantProbe {
     }
   }
 
-  private Request write(List<String> farms, long time) {
+  private Request write(Collection<String> farms, long time) {
     var lines = new LineBuffer();
     for (String farm : farms) {
       for (Table table : load.fleet.tables()) {

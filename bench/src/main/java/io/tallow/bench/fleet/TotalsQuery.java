@@ -43,8 +43,25 @@ record TotalsQuery(
     BY_TURBINE
   }
 
+  /** A query of a whole tenant, narrowed to some farms. */
+  record OfFarms(TotalsQuery all, List<String> names) implements Query {
+    @Override
+    public String sql() {
+      return all.sql("farm IN ('" + String.join("', '", names) + "') AND ");
+    }
+
+    @Override
+    public void check(Rows answer, List<Delivery> farms) throws WrongAnswerException {
+      all.check(answer, farms);
+    }
+  }
+
   @Override
   public String sql() {
+    return sql(farm == null ? "" : "farm = '" + farm.name() + "' AND ");
+  }
+
+  private String sql(String ofFarms) {
     return ("SELECT %s, date_bin(INTERVAL '%d minutes', time), count(%s), avg(%3$s)"
             + " FROM %s WHERE %s%s%s GROUP BY 1, 2")
         .formatted(
@@ -52,7 +69,7 @@ record TotalsQuery(
             interval / 60,
             field.name(),
             table.name(),
-            farm == null ? "" : "farm = '" + farm.name() + "' AND ",
+            ofFarms,
             turbine == ALL ? "" : "turbine = '" + Farm.TURBINE_NAMES.get(turbine) + "' AND ",
             window.condition());
   }

@@ -35,6 +35,13 @@ class BlindTimeTest {
   }
 
   @Test
+  void theRoundThatFollowsThatOfTheStruckRegionsIsReportedApart() {
+    var rounds = List.of(round("a", 1010, 1400), new Round("a", millis(1400), millis(2000), true));
+    assertThat(BlindTime.of(FAULT, rounds)).isEqualTo(0.4);
+    assertThat(BlindTime.ofAllRegions(FAULT, rounds)).isEqualTo(1.0);
+  }
+
+  @Test
   void isUnknownIfATenantNeverRecovered() {
     assertThat(BlindTime.of(FAULT, List.of(round("a", 1010, 1100), round("b", 500, 600)))).isNaN();
   }
@@ -58,7 +65,7 @@ class BlindTimeTest {
   }
 
   private static Round round(String tenant, long start, long end) {
-    return new Round(tenant, millis(start), millis(end));
+    return new Round(tenant, millis(start), millis(end), false);
   }
 
   private static long millis(long millis) {

@@ -112,6 +112,12 @@ public final class ColumnarEngine implements Engine {
   @Override
   public CompletableFuture<RegionStore> open(
       KeyRange range, @Nullable ObjectName manifest, RegionObjects objects) {
+    return openAsHeir(range, manifest, objects).thenApply(HeirStore::takeOver);
+  }
+
+  @Override
+  public CompletableFuture<HeirStore> openAsHeir(
+      KeyRange range, @Nullable ObjectName manifest, RegionObjects objects) {
     CompletableFuture<Manifest> runs =
         manifest == null
             ? completedFuture(Manifest.EMPTY)
@@ -120,10 +126,7 @@ public final class ColumnarEngine implements Engine {
                 .thenApply(bytes -> Manifest.decode(manifest, bytes, objects, resources.cache()));
     return runs.thenApply(all -> {
       long number = regionsOpened.getAndIncrement();
-      ColumnarRegion region =
-          new ColumnarRegion(resources, scanner, number, range, objects, manifest, all);
-      region.prefetchIndexes();
-      return region;
+      return new ColumnarRegion(resources, scanner, number, range, objects, manifest, all);
     });
   }
 

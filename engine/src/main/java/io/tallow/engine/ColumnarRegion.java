@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One region: runs of objects, then memtables that await a flush, then the one that takes writes.
  */
-final class ColumnarRegion implements RegionStore {
+final class ColumnarRegion implements RegionStore, HeirStore {
   private static final int KEY_SAMPLE = 256;
   private static final int MOST_EARLY_INDEXES = 16;
   private static final int MOST_HOT_OBJECTS = 64;
@@ -122,11 +122,25 @@ final class ColumnarRegion implements RegionStore {
     minutes = new RecentMinutes(resources.minutes(), range, 0, own.maxTime());
   }
 
+  @Override
+  public RegionStore takeOver() {
+    memory.beginCounting();
+    versions.beginCharging();
+    minutes.beginCharging();
+    prefetchIndexes();
+    return this;
+  }
+
+  @Override
+  public long heapBytes() {
+    return unflushedBytes() + minutes.heapBytes() + versions.current().maskBytes;
+  }
+
   /**
    * Asks for the indexes of its newest hour, which then arrive while the log is replayed, so that
    * the first scan waits only for pages. If one fails, the scan that needs it asks again.
    */
-  void prefetchIndexes() {
+  private void prefetchIndexes() {
     List<StoredObject> objects = readable().objects();
     long newest = objects.stream().mapToLong(each -> each.extent().maxTime()).max().orElse(0);
     objects.reversed().stream()
@@ -285,6 +299,7 @@ final class ColumnarRegion implements RegionStore {
             range,
             active.position(),
             Math.max(active.maxTime(), latestTimeOutsideActive()));
+    minutes.beginCharging();
   }
 
   @Override

@@ -21,6 +21,10 @@ public interface Engine {
   CompletableFuture<RegionStore> open(
       KeyRange range, @Nullable ObjectName manifest, RegionObjects objects);
 
+  /** The same for a region that this node may come to own. */
+  CompletableFuture<HeirStore> openAsHeir(
+      KeyRange range, @Nullable ObjectName manifest, RegionObjects objects);
+
   /** Returns the memory that the unflushed rows of all open regions hold. */
   long unflushedBytes();
 

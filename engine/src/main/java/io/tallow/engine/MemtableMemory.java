@@ -52,12 +52,19 @@ final class MemtableMemory {
   final class Share {
     private long unflushed;
     private long kept;
+    private boolean isCounted;
+
+    /** An heir's rows count only once it has taken the region over. */
+    void beginCounting() {
+      isCounted = true;
+      add(unflushed, 0);
+    }
 
     void setUnflushed(long bytes) {
-      if (bytes != unflushed) {
+      if (isCounted && bytes != unflushed) {
         add(bytes - unflushed, 0);
-        unflushed = bytes;
       }
+      unflushed = bytes;
     }
 
     /** Returns how many bytes of series the region's next memtable may keep. */

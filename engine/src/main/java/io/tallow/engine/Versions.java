@@ -19,6 +19,7 @@ final class Versions {
   private final MaskMemory masks;
   private final List<Version> retired = new ArrayList<>();
   private Version current;
+  private boolean chargesMasks;
 
   /** One manifest, and the number of snapshots that hold it. */
   static final class Version {
@@ -48,6 +49,11 @@ final class Versions {
     this.caches = caches;
     charge(manifest.allObjects().size());
     current = new Version(0, manifest);
+  }
+
+  /** An heir's masks must not leave less room for the corrections of the node's own regions. */
+  void beginCharging() {
+    chargesMasks = true;
     masks.add(current.maskBytes);
   }
 
@@ -77,7 +83,7 @@ final class Versions {
     Version previous = pin();
     retired.add(previous);
     current = new Version(previous.number + 1, manifest);
-    masks.add(current.maskBytes - previous.maskBytes);
+    masks.add(chargesMasks ? current.maskBytes - previous.maskBytes : 0);
     release(previous);
   }
 

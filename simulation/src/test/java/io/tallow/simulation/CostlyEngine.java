@@ -1,6 +1,7 @@
 package io.tallow.simulation;
 
 import io.tallow.engine.Engine;
+import io.tallow.engine.HeirStore;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.wire.runtime.Loop;
@@ -42,6 +43,9 @@ final class CostlyEngine {
       case "open" ->
           after(Cost.OPEN_REGION.spendOnWorkers(world, 1, loop), real)
               .thenApply(store -> costly((RegionStore) store));
+      case "openAsHeir" ->
+          after(Cost.OPEN_REGION.spendOnWorkers(world, 1, loop), real)
+              .thenApply(store -> costly((HeirStore) store));
       case "scan" ->
           after(
               scan((List<?>) arguments[1], (Executor) arguments[2], (Reservation) arguments[3]),
@@ -70,6 +74,19 @@ final class CostlyEngine {
           if (failure != null) {
             summarized.remove(store);
           }
+        });
+  }
+
+  private HeirStore costly(HeirStore store) {
+    return intercept(
+        HeirStore.class,
+        store,
+        (method, arguments, real) -> {
+          Object result = real.get();
+          if (method.equals("apply")) {
+            Cost.APPLY_ROW.spend(world, Cost.rowsIn((byte[]) arguments[0]));
+          }
+          return method.equals("takeOver") ? costly((RegionStore) result) : result;
         });
   }
 

@@ -37,6 +37,7 @@ final class HeirTest {
     assertThat(stage.now(region).contents().replay()).isNotEmpty();
     assertThat(stage.cells(Stage.DATABASE, "fleet")).isEqualTo(cells);
     assertThat(reads).isEmpty();
+    assertThat(stage.cluster.takeovers()).isPositive();
   }
 
   @Test
@@ -123,7 +124,14 @@ final class HeirTest {
             .orElseThrow()
             .address()
             .host();
-    stage.atCommit(() -> stage.isAt("move_region", "reassign"), this::noteReads);
+    stage.atCommit(
+        () -> stage.isAt("move_region", "reassign"),
+        () -> {
+          // Or an heir might be briefed just then, and its reads be taken for the target's.
+          stage.world.links().allowRelays(false);
+          stage.cut(stage.cluster.machines(Role.STORAGE), Role.STORAGE);
+          noteReads();
+        });
 
     stage.run(new Operation.MoveRegion(region.id(), target));
     stage.cells(Stage.DATABASE, "fleet");

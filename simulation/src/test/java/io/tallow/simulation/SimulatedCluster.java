@@ -82,6 +82,12 @@ final class SimulatedCluster {
   EngineMemory engineMemory = SMALL_CACHES;
   int mostRegions = 10_000;
 
+  /** The length of a log tail that starts a flush, on nodes whose work takes no time. */
+  long flushBytes = 1 << 10;
+
+  /** Every life of every storage node. */
+  private final List<StorageNode> storageNodes = new ArrayList<>();
+
   /** Wraps the engines of storage nodes that start from now on, unless their work takes time. */
   UnaryOperator<Engine> engines = UnaryOperator.identity();
 
@@ -191,6 +197,15 @@ final class SimulatedCluster {
 
   void deployOnAmpleCores() {
     deployOn(hosts().stream().collect(Collectors.toMap(host -> host, _ -> new Cores(world, 4))));
+  }
+
+  /** How many regions have been taken over by heirs that had them open. */
+  long takeovers() {
+    return storageNodes.stream()
+        .flatMap(node -> node.metrics().stream())
+        .filter(metric -> metric.name().equals("tallow_storage_takeovers_total"))
+        .mapToLong(metric -> (long) metric.value())
+        .sum();
   }
 
   /** For storage nodes that start from now on. */
@@ -462,14 +477,15 @@ final class SimulatedCluster {
       case STORAGE -> {
         var workers = new SharedWorkers(loop, own == null ? 2 : own.count());
         var log = new QuorumLog(loop, network, client);
-        new StorageNode(
+        var storage =
+            new StorageNode(
                 new Environment(loop, network, environment.volume()),
                 new StorageConfig(
                     identity,
                     HEAP,
                     64 << 20,
                     flushAge,
-                    own == null ? 1 << 10 : 32 << 20,
+                    own == null ? flushBytes : 32 << 20,
                     2,
                     mostRegions),
                 client,
@@ -479,8 +495,9 @@ final class SimulatedCluster {
                     ? engines.apply(
                         new ColumnarEngine(loop.workers(), 2, engineMemory, loop::nanoTime))
                     : costlyEngine(loop, workers.of(Job.upkeep(loop)), own),
-                workers)
-            .start();
+                workers);
+        storageNodes.add(storage);
+        storage.start();
       }
       case GATEWAY -> {
         if (own == null) {

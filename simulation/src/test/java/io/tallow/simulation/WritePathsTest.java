@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.Archived;
 import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,7 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Writes random rows in every way that a client can, among changes of the TTL and the default,
- * repeats under a key, undone drops and a restore. The table and its view must equal a plain model.
+ * repeats under a key, undone drops, failovers and a restore. The table and its view must equal a
+ * plain model.
  */
 final class WritePathsTest {
   private enum Way {
@@ -60,6 +63,7 @@ final class WritePathsTest {
     /** Apart from the world's, so that a seed keeps its statements when the nodes change. */
     private final Random random;
 
+    private final Random faults;
     private final Instant start;
     private final boolean hasView;
 
@@ -82,6 +86,7 @@ final class WritePathsTest {
       stage.stopLoad();
       client = new TextClient(stage.world, stage.cluster);
       random = new Random(new Random(seed).nextLong());
+      faults = new Random(~seed);
       start = Instant.EPOCH.plusNanos(stage.world.wallNanos()).truncatedTo(ChronoUnit.HOURS);
       hasView = random.nextBoolean();
       hasWindow = random.nextBoolean();
@@ -115,6 +120,7 @@ final class WritePathsTest {
       List<List<Object>> rowsThen = null;
       for (int i = 0; i < STEPS; i++) {
         step();
+        failOverSometimes();
         compare(DATABASE);
         if (i == STEPS / 2) {
           rowsThen = client.decide(DATABASE, ALL_ROWS).rows().rows();
@@ -171,6 +177,17 @@ final class WritePathsTest {
               .forEach(each -> each.keySet().removeIf(key -> key.tag().equals(tag)));
         }
         default -> write(pick(List.of(Way.values())));
+      }
+    }
+
+    /** An heir hears of a write within 5 s, and then has the region open with it or without. */
+    private void failOverSometimes() {
+      if (faults.nextInt(8) == 0) {
+        stage.world.runFor(Duration.ofMillis(faults.nextInt(6000)));
+        List<Machine> nodes = stage.cluster.machines(Role.STORAGE);
+        sent.add("a storage node dies");
+        stage.killForAWhile(nodes.get(faults.nextInt(nodes.size())), Duration.ofSeconds(1));
+        stage.world.runFor(Duration.ofSeconds(2));
       }
     }
 

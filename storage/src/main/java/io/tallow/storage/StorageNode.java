@@ -7,9 +7,12 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.VersionRange;
 import io.tallow.storage.config.StorageConfig;
+import io.tallow.storage.heir.Follower;
 import io.tallow.storage.heir.Inheritances;
+import io.tallow.storage.region.OpenHeir;
 import io.tallow.storage.region.ReplayMemory;
 import io.tallow.storage.region.Services;
+import io.tallow.wire.Briefing;
 import io.tallow.wire.CoordinatorRequest.AcquireLease;
 import io.tallow.wire.CoordinatorRequest.Lease;
 import io.tallow.wire.Metric;
@@ -75,9 +78,15 @@ public final class StorageNode {
                 objects,
                 log,
                 background,
-                () -> config.inheritanceLimit() - engine.memtableBytes()),
+                () -> config.inheritanceLimit() - engine.memtableBytes(),
+                this::openAsHeir),
             new ConfirmedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);
+  }
+
+  private CompletableFuture<Follower> openAsHeir(
+      long regionId, Briefing.Hot hot, Briefing.Origin origin) {
+    return OpenHeir.open(services, regionId, hot, origin);
   }
 
   /** Call it on the loop. */

@@ -77,6 +77,8 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   List<LogSpan> replay = List.of();
 
   final CoordinatorClient coordinator;
+  final ColumnarEngine engine;
+  private final StorageNode storage;
 
   private static final long HEAP = 512 << 20;
 
@@ -101,7 +103,9 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
     coordinator =
         new CoordinatorClient(
             loop, environment.network(), List.of(world.machine("coordinator").address()));
-    new StorageNode(
+    engine = new ColumnarEngine(loop.workers(), 1, HeapShare.ofEngine(HEAP), loop::nanoTime);
+    storage =
+        new StorageNode(
             environment,
             new StorageConfig(
                 new NodeIdentity("storage", Role.STORAGE, "host", node, BOOT_ID),
@@ -114,10 +118,18 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
             coordinator,
             this,
             this,
-            new ColumnarEngine(loop.workers(), 1, HeapShare.ofEngine(HEAP), loop::nanoTime),
-            new SharedWorkers(loop, 1))
-        .start();
+            engine,
+            new SharedWorkers(loop, 1));
+    storage.start();
     world.runFor(Duration.ofMillis(100));
+  }
+
+  double metric(String name) {
+    return storage.metrics().stream()
+        .filter(each -> each.name().equals(name))
+        .findAny()
+        .orElseThrow()
+        .value();
   }
 
   private Object answer(Request<?> request) {

@@ -1,6 +1,9 @@
 package io.tallow.wire;
 
+import io.tallow.model.KeyRange;
+import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +20,23 @@ public record Briefing(long regionId, Flushed flushed, @Nullable Hot hot, List<R
    *
    * @param fields the codes of the fields that scans have lately read
    * @param log what the heir reads from the disks, as far as it has not been sent those rows
+   * @param origin null if the heir is not to open the region
    */
-  public record Hot(Placement placement, int[] fields, List<ObjectPart> parts, List<LogSpan> log) {}
+  public record Hot(
+      Placement placement,
+      int[] fields,
+      List<ObjectPart> parts,
+      List<LogSpan> log,
+      @Since(value = 6, hint = true) @Nullable Origin origin) {}
+
+  /**
+   * What the next owner would open, if this one died before it committed another manifest.
+   *
+   * @param flushedBefore the entry of this epoch's log before which the manifest holds everything
+   */
+  @Since(value = 6, hint = true)
+  public record Origin(
+      KeyRange range, long epoch, @Nullable ObjectName manifest, long flushedBefore) {}
 
   /** All earlier epochs, and this one before the entry. */
   public record Flushed(long epoch, long beforeEntry) {

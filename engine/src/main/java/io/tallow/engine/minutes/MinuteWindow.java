@@ -47,7 +47,8 @@ final class MinuteWindow {
   volatile boolean isDropped;
 
   private final MinuteMemory memory;
-  private long chargedBytes;
+  private long accountedBytes;
+  private boolean isCharged;
 
   MinuteWindow(
       MinuteMemory memory,
@@ -156,7 +157,20 @@ final class MinuteWindow {
   /** Tells the node's memory of its size. */
   void account() {
     long bytes = isDropped ? 0 : heapBytes();
-    memory.resize(this, chargedBytes, bytes);
-    chargedBytes = bytes;
+    if (isCharged) {
+      memory.resize(this, accountedBytes, bytes);
+    }
+    accountedBytes = bytes;
+  }
+
+  /** Until then it takes no room from other windows, and gives none to them. */
+  synchronized void beginCharging() {
+    isCharged = true;
+    accountedBytes = 0;
+    account();
+  }
+
+  synchronized long accountedBytes() {
+    return accountedBytes;
   }
 }

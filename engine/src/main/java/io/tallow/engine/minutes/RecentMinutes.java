@@ -40,6 +40,7 @@ public final class RecentMinutes {
   private long latestTime;
   private long rightFrom = Long.MIN_VALUE;
   private boolean isClosed;
+  private volatile boolean isCharged;
   private volatile Rollup.@Nullable Contents unreadable;
 
   /** Takes how far the region's writes have got, and the time of its latest row. */
@@ -106,6 +107,7 @@ public final class RecentMinutes {
     if (kept == null && !isClosed && mayStart.getAsBoolean()) {
       kept = new MinuteWindow(memory, range, query.table(), lastMinute, writes, latestTime);
       window = kept;
+      kept.beginCharging();
     }
     if (kept == null) {
       return null;
@@ -137,10 +139,11 @@ public final class RecentMinutes {
    * @param copyIsRightFrom earlier minutes are left stale
    */
   public void load(int length, Supplier<byte[]> copy, long copyIsRightFrom) {
-    if (!memory.hasRoomFor(length)) {
+    long needed = isCharged ? length : 0;
+    if (!memory.hasRoomFor(needed)) {
       memory.dropUnused();
     }
-    if (memory.hasRoomFor(length)) {
+    if (memory.hasRoomFor(needed)) {
       startFrom(WindowCopy.read(copy.get(), memory, range, writes), copyIsRightFrom);
       memory.trim();
     }
@@ -154,7 +157,25 @@ public final class RecentMinutes {
         loaded.account();
       }
       window = loaded;
+      chargeWindow();
     }
+  }
+
+  /** Makes the totals count among the node's, which those of an heir do not. */
+  public void beginCharging() {
+    isCharged = true;
+    chargeWindow();
+    memory.trim();
+  }
+
+  private synchronized void chargeWindow() {
+    if (isCharged && window != null) {
+      window.beginCharging();
+    }
+  }
+
+  public synchronized long heapBytes() {
+    return window == null ? 0 : window.accountedBytes();
   }
 
   /** Notes that rows before a time may have been deleted, which the totals go on counting. */

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Brings inheritances what they lack from the disks. */
+/** Brings inheritances what they lack from the disks, and opens their regions. */
 final class Fetcher {
   /** After a failover many regions get new heirs at once, which must not crowd requests out. */
   private static final Duration PAUSE = Duration.ofMillis(3);
@@ -35,11 +35,18 @@ final class Fetcher {
   private final SharedLog log;
   private final Allowance memory;
   private final BackgroundBudget budget;
+  private final Follower.Opener opener;
   private final Set<Inheritance> waiting = new LinkedHashSet<>();
   private boolean isRunning;
 
   Fetcher(
-      Loop loop, ObjectStore objects, SharedLog log, Allowance memory, BackgroundBudget budget) {
+      Loop loop,
+      ObjectStore objects,
+      SharedLog log,
+      Allowance memory,
+      BackgroundBudget budget,
+      Follower.Opener opener) {
+    this.opener = opener;
     this.log = log;
     this.loop = loop;
     this.objects = objects;
@@ -89,16 +96,28 @@ final class Fetcher {
   }
 
   /**
-   * Makes one read, and gives true if another should follow. The log comes first, since a region
+   * Takes one step, and gives true if another should follow. The log comes first, since a region
    * cannot open without it.
    */
   private CompletableFuture<Boolean> fetchSome(Inheritance inheritance) {
+    return completedFuture(inheritance)
+        .thenCompose(this::step)
+        .handle((any, failure) -> failure == null && any && inheritance.isIncomplete());
+  }
+
+  private CompletableFuture<Boolean> step(Inheritance inheritance) {
     LogSpan gap = inheritance.nextGap();
-    CompletableFuture<Boolean> kept =
-        gap == null || !memory.hasRoomFor(LOG_BYTES_A_READ)
-            ? fetchParts(inheritance)
-            : inheritance.log.fetch(log, gap, LOG_BYTES_A_READ, _ -> inheritance.wantsLog());
-    return kept.handle((any, failure) -> failure == null && any && inheritance.isIncomplete());
+    if (gap != null && memory.hasRoomFor(LOG_BYTES_A_READ)) {
+      return inheritance.log.fetch(log, gap, LOG_BYTES_A_READ, _ -> inheritance.wantsLog());
+    }
+    if (inheritance.mayOpen()) {
+      return inheritance.open(opener).thenApply(_ -> true);
+    }
+    if (inheritance.canApply()) {
+      inheritance.applySome();
+      return completedFuture(true);
+    }
+    return fetchParts(inheritance);
   }
 
   private CompletableFuture<Boolean> fetchParts(Inheritance inheritance) {

@@ -1,5 +1,7 @@
 package io.tallow.storage.heir;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.ObjectPart;
 import io.tallow.wire.Briefing;
 import io.tallow.wire.LogSpan;
@@ -12,12 +14,23 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Copies of what a region's next owner would read first: parts of its objects, and of its log. */
+/**
+ * Copies of what a region's next owner would read first: parts of its objects, and of its log. Once
+ * they are all here the region is opened, and the log goes into its {@link Follower}.
+ */
 final class Inheritance {
   private static final int MOST_BYTES_A_READ = 256 << 10;
+
+  /** About a millisecond's work. */
+  private static final int MOST_BYTES_A_STEP = 256 << 10;
+
+  /** About how much larger totals are in memory than in their primer. */
+  private static final int GROWTH_ON_OPENING = 4;
 
   final long regionId;
   final LogExcerpts log;
@@ -27,6 +40,15 @@ final class Inheritance {
   private Briefing.@Nullable Hot hot;
   private final Deque<LogSpan> wantedLog = new ArrayDeque<>();
   long briefedAt;
+
+  /** Whether an opening of the present origin has begun. It may have failed. */
+  private boolean hasTriedOpening;
+
+  /** Tells an opening that ends late that it is no longer wanted. */
+  private long followersGivenUp;
+
+  private @Nullable Follower follower;
+  private long followerBytes;
 
   Inheritance(long regionId, Allowance memory) {
     this.regionId = regionId;
@@ -39,11 +61,17 @@ final class Inheritance {
   }
 
   void want(Briefing.Hot newer) {
+    if (hot == null || !Objects.equals(hot.origin(), newer.origin())) {
+      closeFollower();
+    }
     hot = newer;
     wantedLog.clear();
     wantedLog.addAll(newer.log());
     missing.clear();
     missing.addAll(newer.parts());
+    if (follower != null) {
+      skipWhatIsOpen(follower.next());
+    }
     for (ObjectPart part : List.copyOf(held.keySet())) {
       if (!missing.remove(part)) {
         take(part);
@@ -51,8 +79,101 @@ final class Inheritance {
     }
   }
 
+  private void skipWhatIsOpen(LogSpan next) {
+    missing.removeIf(Inheritance::isReadByOpening);
+    List<LogSpan> spans = List.copyOf(wantedLog);
+    wantedLog.clear();
+    for (LogSpan span : spans) {
+      long first = span.epoch() == next.epoch() ? next.firstEntry() : span.firstEntry();
+      if (span.epoch() >= next.epoch() && first < span.endEntry()) {
+        wantedLog.add(span.between(Math.max(first, span.firstEntry()), span.endEntry()));
+      }
+    }
+  }
+
+  /** Only a manifest and a primer are read whole. */
+  private static boolean isReadByOpening(ObjectPart part) {
+    return part.length() < 0;
+  }
+
   boolean isIncomplete() {
-    return !missing.isEmpty() || nextGap() != null;
+    return !missing.isEmpty() || nextGap() != null || mayOpen() || canApply();
+  }
+
+  boolean isOpen() {
+    return follower != null;
+  }
+
+  boolean mayOpen() {
+    if (hasTriedOpening
+        || hot == null
+        || hot.origin() == null
+        || nextGap() != null
+        || missing.stream().anyMatch(Inheritance::isReadByOpening)) {
+      return false;
+    }
+    long bytes = 0;
+    for (Map.Entry<ObjectPart, byte[]> part : held.entrySet()) {
+      bytes += isReadByOpening(part.getKey()) ? part.getValue().length : 0;
+    }
+    return memory.hasRoomFor(GROWTH_ON_OPENING * bytes);
+  }
+
+  /** After a failure it stays closed until the owner names another manifest. */
+  CompletableFuture<?> open(Follower.Opener opener) {
+    Briefing.Hot known = requireNonNull(hot);
+    long givenUpBefore = followersGivenUp;
+    hasTriedOpening = true;
+    return opener
+        .open(regionId, known, requireNonNull(known.origin()))
+        .thenAccept(opened -> {
+          if (followersGivenUp == givenUpBefore) {
+            follower = opened;
+            chargeFollower();
+          } else {
+            opened.close();
+          }
+        });
+  }
+
+  boolean canApply() {
+    return follower != null && log.hasStartOf(follower.next());
+  }
+
+  /** Moves the next records from the excerpts into the open region, if they are here. */
+  void applySome() {
+    if (follower != null && canApply()) {
+      try {
+        follower.apply(log.take(follower.next(), MOST_BYTES_A_STEP));
+        chargeFollower();
+      } catch (RuntimeException | Error halfApplied) {
+        closeFollower();
+        hasTriedOpening = true;
+        throw halfApplied;
+      }
+    }
+  }
+
+  private void chargeFollower() {
+    long bytes = follower == null ? 0 : follower.heapBytes();
+    memory.charge(bytes - followerBytes);
+    followerBytes = bytes;
+  }
+
+  @Nullable Follower takeFollower() {
+    Follower taken = follower;
+    follower = null;
+    hasTriedOpening = false;
+    followersGivenUp++;
+    chargeFollower();
+    return taken;
+  }
+
+  private void closeFollower() {
+    Follower taken = takeFollower();
+    if (taken != null) {
+      taken.close();
+    }
   }
 
   @Nullable LogSpan nextGap() {
@@ -114,6 +235,8 @@ final class Inheritance {
   void stopFetching() {
     wantedLog.clear();
     missing.clear();
+    closeFollower();
+    hot = null;
   }
 
   void clear() {

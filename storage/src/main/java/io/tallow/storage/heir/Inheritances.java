@@ -21,8 +21,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a node keeps as an heir. It is a cache of immutable data, which an opening region asks
- * before it asks the disks. Any of it may be dropped at any time.
+ * All that a node keeps as an heir: a cache of immutable data, which an opening region asks before
+ * it asks the disks, and the regions that it has opened from that data. Any of it may be dropped at
+ * any time.
  */
 public final class Inheritances {
   /** Several briefings long, and long enough for the new owner to have taken what it needs. */
@@ -35,6 +36,7 @@ public final class Inheritances {
   private final Allowance memory;
   private final Fetcher fetcher;
   private final SequencedMap<Long, Inheritance> byRegion = new LinkedHashMap<>();
+  private long takeovers;
 
   /** Takes how many bytes the node can spare at any moment. */
   public Inheritances(
@@ -42,11 +44,12 @@ public final class Inheritances {
       ObjectStore objects,
       SharedLog log,
       BackgroundBudget budget,
-      LongSupplier spareBytes) {
+      LongSupplier spareBytes,
+      Follower.Opener opener) {
     this.log = log;
     this.loop = loop;
     memory = new Allowance(spareBytes);
-    fetcher = new Fetcher(loop, objects, log, memory, budget);
+    fetcher = new Fetcher(loop, objects, log, memory, budget, opener);
   }
 
   public void start() {
@@ -68,6 +71,7 @@ public final class Inheritances {
       } else if (inheritance.hot() == null) {
         unknown.add(briefing.regionId());
       }
+      inheritance.applySome();
       if (request.urgent()) {
         fetches.add(fetcher.fetchNow(inheritance));
       } else {
@@ -86,14 +90,24 @@ public final class Inheritances {
     return inheritance;
   }
 
+  /** Hands over the open region, if there is one. The caller must close it. */
+  public @Nullable Follower takeFollower(long regionId) {
+    Inheritance inheritance = byRegion.get(regionId);
+    return inheritance == null ? null : inheritance.takeFollower();
+  }
+
+  public void countOpening(boolean isTakeover) {
+    takeovers += isTakeover ? 1 : 0;
+  }
+
   /** The region is now this node's. Returns the fields that its last owner's scans read. */
   public int[] inherit(long regionId) {
     if (!byRegion.containsKey(regionId)) {
       return new int[0];
     }
     Inheritance inheritance = renew(regionId);
-    inheritance.stopFetching();
     Briefing.Hot hot = inheritance.hot();
+    inheritance.stopFetching();
     return hot == null ? new int[0] : hot.fields();
   }
 
@@ -149,6 +163,14 @@ public final class Inheritances {
             "tallow_storage_heir_regions_cold",
             "Those of which it still lacks pages or log",
             (double) unready),
+        Metric.of(
+            "tallow_storage_heir_regions_open",
+            "Those that it keeps open",
+            (double) byRegion.values().stream().filter(Inheritance::isOpen).count()),
+        Metric.of(
+            "tallow_storage_takeovers_total",
+            "Regions that were open here before they became its own",
+            (double) takeovers),
         Metric.of("tallow_storage_heir_bytes", "Memory held as an heir", (double) memory.held()));
   }
 }

@@ -97,7 +97,8 @@ final class LogExcerpts {
     return page.rest() == null ? asked.endEntry() : page.rest().firstEntry();
   }
 
-  private SharedLog.Page take(LogSpan span, int mostBytes) {
+  /** Hands over as much of a span's start as is here, up to about so many bytes. */
+  SharedLog.Page take(LogSpan span, int mostBytes) {
     List<byte[]> batches = new ArrayList<>();
     LongArrayList entries = new LongArrayList();
     long position = span.firstEntry();
@@ -118,6 +119,10 @@ final class LogExcerpts {
     }
     drop(new Briefing.Flushed(span.epoch(), position)::covers);
     return new SharedLog.Page(batches, entries.toLongArray(), span.from(position));
+  }
+
+  boolean hasStartOf(LogSpan span) {
+    return span.firstEntry() == span.endEntry() || holding(span.epoch(), span.firstEntry()) != null;
   }
 
   private @Nullable Rows holding(long epoch, long entry) {

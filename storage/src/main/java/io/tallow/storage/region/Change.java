@@ -15,6 +15,7 @@ import io.tallow.wire.ChangeId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,8 +198,12 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
   }
 
   void applyTo(RegionStore store) {
+    applyTo(store::apply);
+  }
+
+  void applyTo(Consumer<byte[]> rows) {
     switch (kind) {
-      case ROWS -> store.apply(body);
+      case ROWS -> rows.accept(body);
     }
   }
 }

@@ -7,6 +7,7 @@ import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +24,7 @@ final class Opening {
   private final Region region;
   private final long started;
   private int failures;
+  private boolean isTakeover;
 
   Opening(Services services, Region region) {
     this.services = services;
@@ -30,8 +32,21 @@ final class Opening {
     this.started = services.loop().nanoTime();
   }
 
+  /** Goes on from what the heir has done, if anything. After a failure it begins anew. */
+  void start(OpenHeir.@Nullable Takeover takeover) {
+    if (takeover == null) {
+      attempt();
+    } else if (region.state() != RegionState.OPENING) {
+      takeover.store().close();
+    } else {
+      isTakeover = true;
+      finish(region.spec(), Replay.rest(services, region.spec(), takeover));
+    }
+  }
+
   /** Takes the newest spec, because repair may have moved the log or the objects meanwhile. */
-  void attempt() {
+  private void attempt() {
+    isTakeover = false;
     if (region.state() == RegionState.OPENING) {
       finish(
           region.spec(),
@@ -58,10 +73,12 @@ final class Opening {
     region.folder().committed(spec.manifest());
     region.recentBatches().opened(services.loop().nanoTime());
     region.opened(store);
+    services.inheritances().countOpening(isTakeover);
     new RegionExpiry(region, services.clock()).opened();
     logger.debug(
-        "Region {} opened in {} ms",
+        "Region {} opened {} in {} ms",
         spec.regionId(),
+        isTakeover ? "from its heir" : "afresh",
         (services.loop().nanoTime() - started) / 1_000_000);
   }
 

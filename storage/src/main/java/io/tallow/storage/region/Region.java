@@ -48,12 +48,13 @@ public final class Region {
 
   private record Waiter(long writes, CompletableFuture<Done> applied) {}
 
-  public Region(RegionSpec spec, RegionFolder folder, HotFields hotFields) {
+  public Region(
+      RegionSpec spec, RegionFolder folder, RecentBatches recentBatches, HotFields hotFields) {
     this.hotFields = hotFields;
     this.spec = spec;
     this.schema = spec.schema();
     this.folder = folder;
-    recentBatches = new RecentBatches(spec.epoch());
+    this.recentBatches = recentBatches;
   }
 
   public RegionSpec spec() {

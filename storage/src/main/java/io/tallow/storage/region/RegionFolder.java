@@ -6,7 +6,6 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Placement;
-import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +38,11 @@ public final class RegionFolder implements RegionObjects {
   private @Nullable ObjectName garbageBound;
   private @Nullable List<ObjectName> retained;
 
-  public RegionFolder(Services services, RegionSpec spec) {
+  public RegionFolder(Services services, long regionId, long epoch, Placement placement) {
     this.services = services;
-    this.regionId = spec.regionId();
-    this.epoch = spec.epoch();
-    this.placement = spec.placement();
+    this.regionId = regionId;
+    this.epoch = epoch;
+    this.placement = placement;
     this.rewritePlacement = placement;
   }
 

@@ -198,9 +198,20 @@ public final class Regions {
       listener.accept(earlier);
       return;
     }
+    OpenHeir.Takeover takeover =
+        services.inheritances().takeFollower(spec.regionId()) instanceof OpenHeir heir
+            ? heir.takeOver(spec)
+            : null;
     HotFields hot =
         new HotFields(services.inheritances().inherit(spec.regionId()), services.loop().nanoTime());
-    Region region = new Region(spec, new RegionFolder(services, spec), hot);
+    Region region =
+        takeover == null
+            ? new Region(
+                spec,
+                new RegionFolder(services, spec.regionId(), spec.epoch(), spec.placement()),
+                new RecentBatches(spec.epoch()),
+                hot)
+            : new Region(spec, takeover.folder(), takeover.recent(), hot);
     held.put(spec.regionId(), region);
     closedAtIndex.remove(spec.regionId());
     if (earlier != null) {
@@ -208,7 +219,7 @@ public final class Regions {
     }
     region.adopt(spec);
     region.settled().thenRun(() -> listener.accept(region));
-    new Opening(services, region).attempt();
+    new Opening(services, region).start(takeover);
   }
 
   private Stream<RegionStatus> status(long regionId) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.Section;
 import io.tallow.model.FlushMark;
+import io.tallow.model.KeyRange;
 import io.tallow.storage.region.LogPages.Logged;
 import io.tallow.wire.Done;
 import io.tallow.wire.LogSpan;
@@ -14,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Applies earlier owners' logs to a region's store, a page at a time. */
@@ -64,9 +67,7 @@ final class Replay {
               recent.load(opened.section(Section.RECENT_BATCHES));
               return services
                   .loop()
-                  .adopt(
-                      opened.prime(
-                          task -> services.loop().offload(Executors.callable(task, Done.DONE))))
+                  .adopt(opened.prime(besideTheLoop(services)))
                   .thenApply(_ -> opened);
             });
     if (spec.replay().stream().noneMatch(LogSpan::mayBeFlushed)) {
@@ -79,6 +80,17 @@ final class Replay {
           spec.replay().stream().flatMap(span -> Stream.ofNullable(span.after(mark))).toList();
       return onto(services, flushed, spec, unflushed, recent);
     });
+  }
+
+  /** Replays the log that an heir has not yet applied. */
+  static CompletableFuture<RegionStore> rest(
+      Services services, RegionSpec spec, OpenHeir.Takeover takeover) {
+    return onto(
+        services, completedFuture(takeover.store()), spec, takeover.rest(), takeover.recent());
+  }
+
+  static Executor besideTheLoop(Services services) {
+    return task -> services.loop().offload(Executors.callable(task, Done.DONE));
   }
 
   private static CompletableFuture<RegionStore> onto(
@@ -150,9 +162,14 @@ final class Replay {
       if (logged.span().mayBeFlushed()) {
         change = change.readableAs(spec.schema());
       }
-      (logged.span().ancestor() == 0 ? change : change.within(spec.range())).applyTo(opened);
-      recent.replayed(change, logged.span().epoch());
+      apply(change, logged.span(), spec.range(), opened::apply, recent);
     }
     return opened;
+  }
+
+  static void apply(
+      Change change, LogSpan span, KeyRange range, Consumer<byte[]> rows, RecentBatches recent) {
+    (span.ancestor() == 0 ? change : change.within(range)).applyTo(rows);
+    recent.replayed(change, span.epoch());
   }
 }

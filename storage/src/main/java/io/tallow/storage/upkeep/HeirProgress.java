@@ -139,11 +139,15 @@ final class HeirProgress {
     if (tail.bytes() <= MOST_BYTES_TO_CATCH_UP) {
       log.add(new LogSpan(spec.epoch(), first, logEnd, ownLog));
     }
+    var origin =
+        log.stream().anyMatch(LogSpan::mayBeFlushed)
+            ? null
+            : new Briefing.Origin(spec.range(), spec.epoch(), basis.manifest, tail.flushedBefore());
     return services
         .loop()
         .adopt(region.store().hotParts(services.loop().wallNanos(), basis.heldFields))
-        .thenApply(
-            parts -> new Briefing.Hot(basis.placement, basis.fields.stream().toArray(), parts, log))
+        .thenApply(parts ->
+            new Briefing.Hot(basis.placement, basis.fields.stream().toArray(), parts, log, origin))
         .thenApply(hot -> new Briefing(regionId(), flushed, hot, rows))
         .exceptionally(_ -> {
           forget();

@@ -29,7 +29,7 @@ final class InheritancesTest implements ObjectStore {
   private int reads;
   private final Loop loop = world.machine("heir").boot().loop();
   private final Inheritances inheritances =
-      new Inheritances(loop, this, null, new BackgroundBudget(loop), () -> spareBytes);
+      new Inheritances(loop, this, null, new BackgroundBudget(loop), () -> spareBytes, null);
 
   @Test
   void neighbouringPartsComeInOneReadAndOnlyOnce() {
@@ -86,7 +86,8 @@ final class InheritancesTest implements ObjectStore {
   }
 
   private void brief(long regionId, ObjectPart... parts) {
-    var hot = new Briefing.Hot(new Placement(1, List.of()), new int[0], List.of(parts), List.of());
+    var hot =
+        new Briefing.Hot(new Placement(1, List.of()), new int[0], List.of(parts), List.of(), null);
     inheritances.brief(new Brief(List.of(new Briefing(regionId, FLUSHED, hot, List.of())), false));
     world.runFor(Duration.ofMillis(100));
   }

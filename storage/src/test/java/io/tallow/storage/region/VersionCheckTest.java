@@ -48,7 +48,7 @@ final class VersionCheckTest {
             null,
             List.of(),
             null);
-    var region = new Region(spec, null, null);
+    var region = new Region(spec, null, null, null);
 
     assertThat(world.await(check.forScan(region, 2, null, false))).isEqualTo(Outcome.NOT_SERVING);
     assertThat(world.await(check.forScan(region, 2, null, false))).isEqualTo(Outcome.DONE);

@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import io.tallow.wire.DeputyRequest;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.LogQuorum;
 import io.tallow.coordinator.node.CoordinatorNode;
@@ -436,7 +437,7 @@ final class SimulatedCluster {
                     () -> loop.adopt(releaseOfRequests)),
                 reply -> distortion.apply(reply),
                 object -> storedObjects.apply(object),
-                request -> droppedCalls.test(machine, request),
+                request -> droppedCalls.test(machine, request instanceof DeputyRequest.Forward forward ? forward.request() : request),
                 () -> loop.adopt(releaseOfCalls));
     NodeIdentity identity =
         new NodeIdentity(

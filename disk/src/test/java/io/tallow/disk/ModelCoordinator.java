@@ -108,7 +108,7 @@ final class ModelCoordinator implements Network.Handler {
     stampShown = request.stamp();
     List<LogDuty> logDuties = new ArrayList<>();
     logs.forEach((lease, log) ->
-        logDuties.add(new LogDuty(lease, log.trimmedBefore, List.copyOf(log.segments), false, 0)));
+        logDuties.add(new LogDuty(lease, log.trimmedBefore, List.copyOf(log.segments), false)));
     List<RegionDuty> regionDuties = new ArrayList<>();
     regions.forEach((regionId, placement) -> {
       if (request.regionIds() != null
@@ -118,6 +118,6 @@ final class ModelCoordinator implements Network.Handler {
       }
     });
     return new DiskDuties(
-        draining.contains(request.disk()), logDuties, regionDuties, stampGiven, null, 0);
+        draining.contains(request.disk()), logDuties, regionDuties, stampGiven, null, 0, 0);
   }
 }

@@ -6,11 +6,10 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.model.AlterAction;
 import io.tallow.model.ObjectName;
 import io.tallow.model.SchemaChange;
+import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DeputyRequest;
-import io.tallow.wire.DiskDuties;
-import io.tallow.wire.DiskDuties.LogDuty;
-import io.tallow.wire.LogDuties;
+import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,35 +182,29 @@ final class DeputyErrandsTest {
   }
 
   @Test
-  void dutiesLeaveOutJustTheSegmentsThatANodeHas() {
-    stage = new Stage(1);
-    LogDuties first = LogDuties.NONE.after(dutiesGiven(LogDuties.NONE));
-    assertThat(first.all()).isNotEmpty().noneMatch(log -> log.segments().isEmpty());
-    assertThat(dutiesGiven(first).logs()).allMatch(log -> log.segments().isEmpty());
+  void deputiesAskForTheLoadOfAllStorageNodes() {
+    startTwoCells();
+    List<Address> surveyed = new ArrayList<>();
+    List<Address> asked = new ArrayList<>();
+    stage
+        .world
+        .links()
+        .observeWith((node, request, _, _) -> {
+          if (request instanceof DeputyRequest.Survey survey) {
+            surveyed.addAll(survey.nodes());
+          } else if (request instanceof RegionRequest.ReportLoad) {
+            asked.add(node);
+          }
+        });
+    stage.world.runFor(Duration.ofSeconds(10));
 
-    stage.world.machine("disk-2").kill();
-    stage.world.runFor(Duration.ofSeconds(3));
-    LogDuties second = assertWhole(first);
-    assertThat(second.editions()).isNotEqualTo(first.editions());
+    assertThat(Set.copyOf(asked)).hasSize(26);
+    assertThat(asked).containsExactlyInAnyOrderElementsOf(surveyed);
 
-    stage.leader().kill();
-    stage.world.runFor(Duration.ofSeconds(2));
-    assertThat(assertWhole(second).editions()).doesNotContainAnyElementsOf(second.editions());
-  }
-
-  private LogDuties assertWhole(LogDuties known) {
-    LogDuties next = known.after(dutiesGiven(known));
-    assertThat(next.all()).isNotEmpty();
-    for (LogDuty log : next.all()) {
-      assertThat(log.segments()).isEqualTo(stage.state().leases().get(log.lease()).segments());
-    }
-    return next;
-  }
-
-  private DiskDuties dutiesGiven(LogDuties known) {
-    return stage.await(
-        stage.ask(
-            new CoordinatorRequest.FetchDuties(
-                "disk-1", List.of(), null, null, null, known.editions())));
+    stage.world.links().allowRelays(false);
+    Machine hidden = stage.owner(stage.regions("wide").getLast());
+    stage.world.links().cut(stage.cluster.deputyOf(hidden).address(), hidden.address());
+    asked.clear();
+    stage.until("the leader asks it itself", () -> asked.contains(hidden.address()));
   }
 }

@@ -1,6 +1,5 @@
 package io.tallow.simulation;
 
-import io.tallow.wire.DeputyRequest;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.LogQuorum;
 import io.tallow.coordinator.node.CoordinatorNode;
@@ -30,6 +29,7 @@ import io.tallow.storage.config.HeapShare;
 import io.tallow.storage.config.StorageConfig;
 import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.DeputyRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Request;
@@ -437,7 +437,12 @@ final class SimulatedCluster {
                     () -> loop.adopt(releaseOfRequests)),
                 reply -> distortion.apply(reply),
                 object -> storedObjects.apply(object),
-                request -> droppedCalls.test(machine, request instanceof DeputyRequest.Forward forward ? forward.request() : request),
+                request ->
+                    droppedCalls.test(
+                        machine,
+                        request instanceof DeputyRequest.Forward forward
+                            ? forward.request()
+                            : request),
                 () -> loop.adopt(releaseOfCalls));
     NodeIdentity identity =
         new NodeIdentity(

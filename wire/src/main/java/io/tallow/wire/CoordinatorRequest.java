@@ -413,10 +413,11 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * Asks, linearizably, what a disk node should hold.
    *
    * @param leases the logs that it has some of
-   * @param regionIds the regions that it has a folder for, or null to leave regions out
+   * @param regionIds the regions that it has a folder for, or null to ask about logs instead
    * @param stamp the last one that came with its duties
    * @param known the placements that need not be sent again
-   * @param editions those of the logs whose segments need not be sent again
+   * @param edition that of the duties of this kind which the node has, or 0. A node that names one
+   *     for regions may leave those placed on it out of {@code regionIds}, and is not sent them.
    */
   record FetchDuties(
       String disk,
@@ -424,7 +425,7 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
       @Nullable List<Long> regionIds,
       @Since(value = 4, hint = true) @Nullable CatalogStamp stamp,
       @Since(value = 5, hint = true) RegionDuties.@Nullable Known known,
-      @Since(value = 6, hint = true) @Nullable List<Long> editions)
+      @Since(value = 6, hint = true) long edition)
       implements CoordinatorRequest<DiskDuties> {
     public FetchDuties(
         String disk,
@@ -432,7 +433,7 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
         @Nullable List<Long> regionIds,
         @Nullable CatalogStamp stamp,
         RegionDuties.@Nullable Known known) {
-      this(disk, leases, regionIds, stamp, known, null);
+      this(disk, leases, regionIds, stamp, known, 0);
     }
 
     public FetchDuties(String disk, List<Long> leases, @Nullable List<Long> regionIds) {

@@ -81,6 +81,18 @@ public sealed interface DeputyRequest<R> extends Request<R> {
   record Spread(long index, List<Notice> notices, List<Delivery> deliveries, List<Branch> branches)
       implements DeputyRequest<Unconfirmed> {}
 
+  /** Has these storage nodes asked for a {@link RegionRequest.ReportLoad}. */
+  @Since(6)
+  record Survey(List<Address> nodes) implements DeputyRequest<Surveyed> {}
+
+  /** The answers that came in time. */
+  @Since(6)
+  record Surveyed(List<NodeLoad> loads) {}
+
+  /** The answer of the node that has this place in the survey. */
+  @Since(6)
+  record NodeLoad(int node, RegionRequest.Load load) {}
+
   /**
    * What is new about one table.
    *

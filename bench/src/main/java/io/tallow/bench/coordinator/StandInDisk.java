@@ -1,18 +1,17 @@
 package io.tallow.bench.coordinator;
 
-import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DeputyRequest;
-import io.tallow.wire.DiskDuties;
+import io.tallow.wire.DiskDuties.LogDuty;
+import io.tallow.wire.DiskDuties.RegionDuty;
 import io.tallow.wire.DiskHealth;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Done;
-import io.tallow.wire.LogDuties;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
-import io.tallow.wire.RegionDuties;
 import io.tallow.wire.Request;
 import io.tallow.wire.deputy.Deputy;
 import io.tallow.wire.netty.NettyLoop;
+import io.tallow.wire.node.DutiesReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -25,10 +24,11 @@ final class StandInDisk extends StandIn {
 
   private final Deputy deputy;
 
-  /** What a real node would hold by now, and name in its next request. */
-  private LogDuties logs = LogDuties.NONE;
+  private final DutiesReader reader = new DutiesReader(identity.name(), this::ask);
 
-  private RegionDuties regions = RegionDuties.NONE;
+  // What a real node would hold by now, and name in its next request.
+  private List<Long> leases = List.of();
+  private List<Long> regions = List.of();
 
   StandInDisk(NodeIdentity identity, NettyLoop loop, Loopback loopback) {
     super(identity, loop, loopback);
@@ -43,19 +43,16 @@ final class StandInDisk extends StandIn {
   }
 
   private void fetchLogDuties() {
-    LogDuties before = logs;
-    List<Long> leases = before.all().stream().map(DiskDuties.LogDuty::lease).toList();
-    ask(new CoordinatorRequest.FetchDuties(
-            identity.name(), leases, null, null, null, before.editions()))
-        .thenAccept(duties -> logs = before.after(duties));
+    reader
+        .logs(leases, null)
+        .thenAccept(duties -> leases = duties.logs().stream().map(LogDuty::lease).toList());
   }
 
   private void fetchRegionDuties() {
-    RegionDuties before = regions;
-    RegionDuties.Known known = before.known();
-    ask(new CoordinatorRequest.FetchDuties(
-            identity.name(), List.of(), known.regionIds(), null, known, logs.editions()))
-        .thenAccept(duties -> regions = before.after(duties));
+    reader
+        .regions(regions, null)
+        .thenAccept(
+            duties -> regions = duties.regions().stream().map(RegionDuty::regionId).toList());
   }
 
   @Override

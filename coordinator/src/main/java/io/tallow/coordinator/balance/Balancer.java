@@ -5,6 +5,7 @@ import io.tallow.coordinator.balance.MovePlanner.Item;
 import io.tallow.coordinator.balance.MovePlanner.Move;
 import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Deputies;
 import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.placement.RegionSizes;
 import io.tallow.coordinator.placement.TenantSpread;
@@ -71,14 +72,15 @@ public final class Balancer {
       ClusterState state,
       Fitness fitness,
       MoveBudget cures,
-      PlannedMoves planned) {
+      PlannedMoves planned,
+      Deputies deputies) {
     this.term = term;
     this.chores = chores;
     this.state = state;
     this.fitness = fitness;
     this.cures = cures;
     this.planned = planned;
-    survey = new LoadSurvey(term, state);
+    survey = new LoadSurvey(term, state, deputies);
   }
 
   public void start() {

@@ -1,11 +1,16 @@
 package io.tallow.coordinator.balance;
 
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Deputies;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
+import io.tallow.wire.DeputyRequest;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +38,9 @@ final class LoadSurvey {
   /** A larger cluster's nodes are asked in turns. */
   private static final int REGIONS_A_PERIOD = 50_000;
 
+  /** The loop takes a deputy's answer in one go. */
+  private static final int REGIONS_A_SURVEY = 4096;
+
   private record Reading(
       RegionRequest.RegionLoad counters, long at, double writeRate, double rate, int intervals) {}
 
@@ -47,11 +55,13 @@ final class LoadSurvey {
 
   private final Term term;
   private final ClusterState state;
+  private final Deputies deputies;
   private final Map<Long, Reading> readings = new HashMap<>();
   private final Map<Long, Summary> summaries = new HashMap<>();
   private final RoundRobin turns = new RoundRobin(REGIONS_A_PERIOD);
 
-  LoadSurvey(Term term, ClusterState state) {
+  LoadSurvey(Term term, ClusterState state, Deputies deputies) {
+    this.deputies = deputies;
     this.term = term;
     this.state = state;
   }
@@ -62,8 +72,60 @@ final class LoadSurvey {
     if (readings.size() * (1 - STALE_SHARE) > state.regions().countOwned()) {
       readings.keySet().removeIf(id -> state.regions().find(id) == null);
     }
+    Map<Integer, Survey> byCell = new HashMap<>();
     for (Lease lease : turns.next(leases, each -> state.regions().countOwnedBy(each.id()))) {
-      term.schedule(Duration.ofNanos(term.random().nextLong(period.toNanos())), () -> ask(lease));
+      int cell = state.cellOf(lease.node().name());
+      if (deputies.ofCell(cell) == null) {
+        schedule(period, () -> ask(lease));
+        continue;
+      }
+      Survey survey = byCell.get(cell);
+      if (survey == null || survey.regions >= REGIONS_A_SURVEY) {
+        survey = new Survey(cell);
+        byCell.put(cell, survey);
+        schedule(period, survey::send);
+      }
+      survey.leases.add(lease);
+      survey.regions += state.regions().countOwnedBy(lease.id());
+    }
+  }
+
+  private void schedule(Duration period, Runnable question) {
+    term.schedule(Duration.ofNanos(term.random().nextLong(period.toNanos())), question);
+  }
+
+  /** Leases that one cell's deputy asks. The leader asks those of which it brings no answer. */
+  private final class Survey {
+    final int cell;
+    final List<Lease> leases = new ArrayList<>();
+    int regions;
+
+    Survey(int cell) {
+      this.cell = cell;
+    }
+
+    void send() {
+      NodeIdentity deputy = deputies.ofCell(cell);
+      if (deputy == null) {
+        answered(List.of());
+        return;
+      }
+      term.call(
+          deputy.address(),
+          new DeputyRequest.Survey(leases.stream().map(lease -> lease.node().address()).toList()),
+          TIMEOUT,
+          (reply, _) -> answered(reply == null ? List.of() : reply.loads()));
+    }
+
+    void answered(List<DeputyRequest.NodeLoad> loads) {
+      BitSet heard = new BitSet();
+      for (DeputyRequest.NodeLoad load : loads) {
+        heard.set(load.node());
+        take(leases.get(load.node()), load.load());
+      }
+      for (int i = heard.nextClearBit(0); i < leases.size(); i = heard.nextClearBit(i + 1)) {
+        ask(leases.get(i));
+      }
     }
   }
 
@@ -115,15 +177,19 @@ final class LoadSurvey {
         TIMEOUT,
         (load, _) -> {
           if (load != null) {
-            List<Reading> taken = load.regions().stream().map(this::note).toList();
-            // Otherwise regions are on their way to or from it.
-            if (taken.size() == state.regions().countOwnedBy(lease.id())) {
-              summarize(lease, taken.size(), taken);
-            } else {
-              summarize(lease);
-            }
+            take(lease, load);
           }
         });
+  }
+
+  private void take(Lease lease, RegionRequest.Load load) {
+    List<Reading> taken = load.regions().stream().map(this::note).toList();
+    // Otherwise regions are on their way to or from it.
+    if (taken.size() == state.regions().countOwnedBy(lease.id())) {
+      summarize(lease, taken.size(), taken);
+    } else {
+      summarize(lease);
+    }
   }
 
   private Summary summarize(Lease lease) {

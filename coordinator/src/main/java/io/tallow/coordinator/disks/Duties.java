@@ -1,57 +1,93 @@
 package io.tallow.coordinator.disks;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.PlacedRegions;
-import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.DiskDuties;
+import io.tallow.wire.DiskDuties.LogDuty;
 import io.tallow.wire.RegionDuties;
 import io.tallow.wire.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a disk node what it should hold. */
 public final class Duties {
-  private Duties() {}
+  /** Equal for as long as the same regions are on a disk, with the same placements. */
+  private record RegionsState(long placedChanges, int diskChanges) {}
 
-  public static DiskDuties of(
-      Context context,
-      ClusterState state,
-      SegmentDisks segments,
-      SegmentEditions editions,
-      CoordinatorRequest.FetchDuties request) {
+  private record LogState(long lease, List<Segment> segments) {}
+
+  private final Context context;
+  private final ClusterState state;
+  private final SegmentDisks segments;
+  private final Editions logEditions;
+  private final Editions regionEditions;
+
+  /** {@code state} is the committed one. */
+  public Duties(
+      Context context, ClusterState state, SegmentDisks segments, RandomGenerator random) {
+    this.context = context;
+    this.state = state;
+    this.segments = segments;
+    logEditions = new Editions(state, random);
+    regionEditions = new Editions(state, random);
+  }
+
+  public DiskDuties of(FetchDuties request) {
+    Node disk = state.findNode(request.disk());
+    boolean draining = disk != null && disk.draining();
+    long miss = CatchingUp.missToRepair(context, state, request.disk());
+    List<Long> held = request.regionIds();
+    if (held == null) {
+      List<LogDuty> logs = logsOf(request);
+      long edition =
+          logEditions.of(
+              request.disk(),
+              logs.stream().map(log -> new LogState(log.lease(), log.segments())).toList());
+      if (edition == request.edition()) {
+        logs.replaceAll(log -> log.with(List.of()));
+      }
+      return new DiskDuties(draining, logs, List.of(), null, null, miss, edition);
+    }
+    PlacedRegions placed = state.regions().onDisk(request.disk());
+    long edition =
+        regionEditions.of(request.disk(), new RegionsState(placed.changes(), state.diskChanges()));
+    // The node must also hear where the others that it holds belong, if they still exist.
+    List<Long> news = new ArrayList<>();
+    held.stream().filter(id -> !placed.contains(id)).forEach(news::add);
+    List<Long> unchanged = request.edition() == 0 ? compare(placed, request, news) : null;
+    List<DiskDuties.RegionDuty> changed =
+        state.regions().findAll(news).stream()
+            .map(region -> new DiskDuties.RegionDuty(region.id(), state.placement(region)))
+            .toList();
+    return new DiskDuties(draining, List.of(), changed, null, unchanged, miss, edition);
+  }
+
+  private List<LogDuty> logsOf(FetchDuties request) {
     Map<Long, Lease> leases = new TreeMap<>();
     state.leases().onDisk(request.disk()).forEach(lease -> leases.put(lease.id(), lease));
     request.leases().forEach(id -> leases.computeIfAbsent(id, state.leases()::find));
 
-    List<DiskDuties.LogDuty> logs = new ArrayList<>();
-    Set<Long> knownEditions = Set.copyOf(requireNonNullElse(request.editions(), List.of()));
+    List<LogDuty> logs = new ArrayList<>();
     Lease surplus = segments.surplusOn(request.disk());
     leases.forEach((id, lease) -> {
       boolean misplaced = lease.equals(surplus) || segments.isMisplaced(lease, request.disk());
-      long edition = editions.of(lease);
-      List<Segment> news = knownEditions.contains(edition) ? List.of() : lease.segments();
-      logs.add(new DiskDuties.LogDuty(id, state.retainedFrom(lease), news, misplaced, edition));
+      logs.add(new LogDuty(id, state.retainedFrom(lease), lease.segments(), misplaced));
     });
+    return logs;
+  }
 
-    Node disk = state.findNode(request.disk());
-    boolean draining = disk != null && disk.draining();
-    long miss = CatchingUp.missToRepair(context, state, request.disk());
-    if (request.regionIds() == null) {
-      return new DiskDuties(draining, logs, List.of(), null, null, miss);
-    }
-    RegionDuties.Known known = stillValid(state, request.known());
-    List<Long> news = new ArrayList<>();
+  /** Gives the placed regions that the node knows, and adds the others to {@code news}. */
+  private List<Long> compare(PlacedRegions placed, FetchDuties request, List<Long> news) {
+    RegionDuties.Known known = stillValid(request.known());
     List<Long> unchanged = new ArrayList<>(known.regionIds().size());
-    PlacedRegions placed = state.regions().onDisk(request.disk());
     int at = 0;
     for (int i = 0; i < placed.size(); i++) {
       long id = placed.id(i);
@@ -68,19 +104,11 @@ public final class Duties {
         news.add(id);
       }
     }
-    // The node must also hear where the others that it holds belong, if they still exist.
-    request.regionIds().stream().filter(id -> !placed.contains(id)).forEach(news::add);
-    List<DiskDuties.RegionDuty> changed =
-        state.regions().findAll(news).stream()
-            .map(region -> new DiskDuties.RegionDuty(region.id(), state.placement(region)))
-            .toList();
-
-    return new DiskDuties(draining, logs, changed, null, unchanged, miss);
+    return unchanged;
   }
 
   /** A placement keeps its version when one of its disk nodes restarts or moves. */
-  private static RegionDuties.Known stillValid(
-      ClusterState state, RegionDuties.@Nullable Known known) {
+  private RegionDuties.Known stillValid(RegionDuties.@Nullable Known known) {
     return known != null
             && known.disks().stream().allMatch(disk -> disk.equals(state.findIdentity(disk.name())))
         ? known

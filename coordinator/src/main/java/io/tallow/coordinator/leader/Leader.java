@@ -9,7 +9,6 @@ import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Duties;
 import io.tallow.coordinator.disks.SegmentDisks;
-import io.tallow.coordinator.disks.SegmentEditions;
 import io.tallow.coordinator.health.LastHandOver;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.health.Succession;
@@ -45,7 +44,7 @@ public final class Leader {
   private final FatalRewrites fatalRewrites;
   private final StorageRequests storage;
   private final SegmentDisks segmentDisks;
-  private final SegmentEditions editions;
+  private final Duties duties;
   private final Tickets tickets;
   private final SchemaRequests schemas;
   private final StatementTries tries;
@@ -109,7 +108,7 @@ public final class Leader {
     fatalRewrites = new FatalRewrites(workspace);
     storage = new StorageRequests(workspace, fatalRewrites);
     segmentDisks = new SegmentDisks(term, workspace.context());
-    editions = new SegmentEditions(committed.cluster(), term.random());
+    duties = new Duties(workspace.context(), committed.cluster(), segmentDisks, term.random());
     locks = new LockManager(workspace);
     tickets = new Tickets(workspace.term(), workspace.config().limits().keepResults());
     schemas = new SchemaRequests(workspace, locks, tickets);
@@ -124,7 +123,13 @@ public final class Leader {
     planned = new PlannedMoves(term, workspace.state(), workspace.fitness(), cures);
     balancer =
         new Balancer(
-            term, workspace.chores(), workspace.state(), workspace.fitness(), cures, planned);
+            term,
+            workspace.chores(),
+            workspace.state(),
+            workspace.fitness(),
+            cures,
+            planned,
+            membership.deputies());
     workspace.context().takeSizesFrom(balancer.sizes());
     admin = new AdminRequests(workspace, reporter, balancer, membership, locks, tickets);
   }
@@ -269,10 +274,7 @@ public final class Leader {
       case CoordinatorRequest.CorrectRows r -> new CorrectionRequests(workspace, locks).correct(r);
       case CoordinatorRequest.SetLocks r -> locks.set(r);
       case CoordinatorRequest.NoteTry r -> tries.note(r);
-      case CoordinatorRequest.FetchDuties r ->
-          workspace.answerAtLeisure(() ->
-              Duties.of(
-                  workspace.context(), workspace.committed().cluster(), segmentDisks, editions, r));
+      case CoordinatorRequest.FetchDuties r -> workspace.answerAtLeisure(() -> duties.of(r));
       case CoordinatorRequest.Busy r -> membership.busy(r);
       case CoordinatorRequest.Gathered _ ->
           throw new IllegalStateException("the node takes gathered requests apart");

@@ -415,6 +415,11 @@ public final class ClusterState {
     return new Placement(contents.placementVersion(), disks);
   }
 
+  /** Rises whenever a disk node restarts or moves, which leaves placements their versions. */
+  public int diskChanges() {
+    return diskChanges;
+  }
+
   /** The same for a region as it is now. It is remembered, since it seldom changes. */
   public Placement presentPlacement(Region region) {
     return regions.placementOf(region, diskChanges, this::placement);

@@ -11,6 +11,7 @@ public final class PlacedRegions {
   private long[] ids;
   private long[] versions;
   private int size;
+  private long changes;
 
   PlacedRegions(List<Region> inOrder) {
     ids = inOrder.stream().mapToLong(Region::id).toArray();
@@ -20,6 +21,11 @@ public final class PlacedRegions {
 
   public int size() {
     return size;
+  }
+
+  /** Rises whenever a region comes, goes or gets another placement. */
+  public long changes() {
+    return changes;
   }
 
   public long id(int position) {
@@ -57,6 +63,7 @@ public final class PlacedRegions {
     System.arraycopy(ids, from, ids, to, size - from);
     System.arraycopy(versions, from, versions, to, size - from);
     size += to - from;
+    changes++;
   }
 
   private int search(long id) {

@@ -17,13 +17,12 @@ import io.tallow.wire.DiskRequest.CompareFolders;
 import io.tallow.wire.DiskRequest.Listings;
 import io.tallow.wire.DiskRequest.Pin;
 import io.tallow.wire.Done;
-import io.tallow.wire.LogDuties;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.RegionDuties;
 import io.tallow.wire.fair.Background;
 import io.tallow.wire.fair.BackgroundBudget;
 import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.node.DutiesReader;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Stamp;
@@ -38,7 +37,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the disk into line with its duties, again and again. It works from what should be, never
@@ -66,12 +64,11 @@ public final class Upkeep {
   private final Pins pins;
   private final Stamp heard;
   private final Deque<Trim> dueTrims = new ArrayDeque<>();
+  private final DutiesReader reader;
   private final Scrubber scrubber;
   private final LogRepair logRepair;
   private final ObjectRepair objectRepair;
 
-  private RegionDuties regionDuties = RegionDuties.NONE;
-  private LogDuties logDuties = LogDuties.NONE;
   private boolean isDraining;
   private boolean logsChecked;
   private boolean restoringLogs;
@@ -111,6 +108,7 @@ public final class Upkeep {
     this.stamp = stamp;
     this.pins = new Pins(loop, condition);
     this.heard = environment.network().stamp();
+    this.reader = new DutiesReader(self.name(), this::fetch);
     this.scrubber = new Scrubber(loop, environment.volume(), logs, folders, settings);
     HedgedReads reads = new HedgedReads(loop, environment.network());
     budget = new BackgroundBudget(loop);
@@ -201,27 +199,21 @@ public final class Upkeep {
     return missingSegments + Math.max(objects, filling ? objectRepair.backlog() : 0);
   }
 
-  private CompletableFuture<DiskDuties> fetchDuties(
-      List<Long> leases, @Nullable List<Long> regionIds) {
-    RegionDuties.Known known = regionIds == null ? null : regionDuties.known();
-    LogDuties before = logDuties;
+  private CompletableFuture<DiskDuties> fetch(FetchDuties request) {
     return coordinator
-        .call(
-            new FetchDuties(
-                self.name(), leases, regionIds, stamp.latest(), known, before.editions()),
-            COORDINATOR_LIMIT)
+        .call(request, COORDINATOR_LIMIT)
         .thenApply(duties -> {
           stamp.note(duties.stamp());
           gate.open();
-          logDuties = before.after(duties);
-          return duties.with(logDuties);
+          return duties;
         });
   }
 
   private void tendLogs() {
     List<Long> held = logs.leases();
 
-    fetchDuties(held, null)
+    reader
+        .logs(held, stamp.latest())
         .thenAccept(duties -> applyLogDuties(held, duties))
         .whenComplete(
             (_, _) -> loop.schedule(logsChecked ? LOG_PERIOD : RETRY_PAUSE, this::tendLogs));
@@ -272,16 +264,16 @@ public final class Upkeep {
     List<Long> held = folders.regionIds();
     Set<Long> fetched = objectRepair.regionsBeingFetched();
     long moment = folders.now();
-    fetchDuties(List.of(), held)
+    reader
+        .regions(held, stamp.latest())
         .whenComplete((duties, failure) -> {
           askingForRegions = false;
           if (failure != null) {
             tendObjectsAgain(false);
             return;
           }
-          regionDuties = regionDuties.after(duties);
           tendObjectsAfter(settings.comparisonPeriod());
-          applyRegionDuties(held, fetched, moment, duties.latestMiss());
+          applyRegionDuties(held, fetched, moment, duties);
         });
   }
 
@@ -298,11 +290,12 @@ public final class Upkeep {
   /**
    * The regions that were held or being fetched are those from before the duties were asked for.
    */
-  private void applyRegionDuties(List<Long> held, Set<Long> fetched, long moment, long miss) {
+  private void applyRegionDuties(
+      List<Long> held, Set<Long> fetched, long moment, DiskDuties duties) {
     Set<Long> dropped = new TreeSet<>(held);
     List<RegionDuty> own = new ArrayList<>();
     List<RegionDuty> former = new ArrayList<>();
-    for (RegionDuty region : regionDuties.all()) {
+    for (RegionDuty region : duties.regions()) {
       dropped.remove(region.regionId());
       (Replicas.includes(region.placement().disks(), self.name()) ? own : former).add(region);
     }
@@ -311,7 +304,7 @@ public final class Upkeep {
     objectRepair.stopFetching(fetched);
     if (!comparing) {
       comparing = true;
-      missOfComparison = miss;
+      missOfComparison = duties.latestMiss();
       compare(own, former, moment)
           .whenComplete((settled, failure) -> {
             comparing = false;

@@ -24,12 +24,14 @@ public final class Deputy {
   private final CellWatch cell;
   private final Feed feed;
   private final Spreader spreader;
+  private final Surveyor surveyor;
 
   public Deputy(Loop loop, Network network, CoordinatorClient coordinator) {
     unhurried = new Gatherer(loop, coordinator, UNHURRIED_GAP);
     prompt = new Gatherer(loop, coordinator, Duration.ZERO);
     cell = new CellWatch(loop, network);
     feed = new Feed(loop, coordinator);
+    surveyor = new Surveyor(network);
     spreader = new Spreader(network);
   }
 
@@ -38,6 +40,7 @@ public final class Deputy {
       case DeputyRequest.WatchCell r -> cell.watch(r);
       case DeputyRequest.Forward r -> (r.unhurried() ? unhurried : prompt).add(r.request());
       case DeputyRequest.FollowCatalog r -> feed.follow(r.fetch());
+      case DeputyRequest.Survey r -> surveyor.survey(r);
       case DeputyRequest.Spread r -> spreader.spread(r);
     };
   }

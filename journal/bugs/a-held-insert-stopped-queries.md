@@ -10,5 +10,6 @@
 
 **Test.** `FailedClearingTest.noHoldKeepsItsQueriesWaiting`. `aQueryWaitsForAnInsertThatMayStillCommit` had used such a hold, and now pauses the coordinators. A second reader found its first replacement weaker, since the owner had always heard of the commit. It now covers both cases.
 
-**What it broke.** One script of `tallow check overlaps` relies on such a hold, and now cannot run on real processes.
-Sweeping a time limit across the `INSERT` was tried in its place. It missed the planted fault in the simulator, so it was not kept.
+**What it broke.** One script of `tallow check overlaps` relied on such a hold, and could no longer run on real processes.
+Sweeping a time limit across the `INSERT` was tried in its place, and so was stalling the disks after the commit, which stalled the query too. Both missed the planted fault in the simulator.
+The script now pauses the owners, the gateway and the coordinators in turn. It catches that fault in the simulator, and did so in three of three runs on real processes.

@@ -82,14 +82,40 @@ final class SimulatedRig extends SqlStage implements Rig {
 
   @Override
   public boolean isAnyHeldAt(String step) {
+    return isAnyAt(step);
+  }
+
+  @Override
+  public Closeable pause(int gateway) {
+    Machine machine = stage.cluster.machines(Role.GATEWAY).get(gateway);
+    machine.pause();
+    return machine::resume;
+  }
+
+  @Override
+  public boolean isAnyAt(String step) {
     return stage.ledger().unfinished().stream().anyMatch(each -> each.step().name().equals(step));
   }
 
   @Override
   public Closeable stallDisks() {
-    List<Machine> disks = stage.cluster.machines(Role.DISK);
-    disks.forEach(Machine::pause);
-    return () -> disks.forEach(Machine::resume);
+    return stall(Role.DISK);
+  }
+
+  @Override
+  public Closeable stallOwners() {
+    return stall(Role.STORAGE);
+  }
+
+  @Override
+  public Closeable stallCoordinators() {
+    return stall(Role.COORDINATOR);
+  }
+
+  private Closeable stall(Role role) {
+    List<Machine> machines = stage.cluster.machines(role);
+    machines.forEach(Machine::pause);
+    return () -> machines.forEach(Machine::resume);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A NULL clears its field, whatever else is about to fill it (S23). */
 final class NullOverlaps {
@@ -41,6 +42,35 @@ final class NullOverlaps {
           ROW,
           List.of(CLEARED));
 
+  private interface Fault {
+    Closeable begin() throws IOException;
+  }
+
+  /** A fault that can begin and end in any order with another. */
+  private static final class Stop implements Closeable {
+    private final Fault fault;
+    private Closeable end = () -> {};
+
+    Stop(Fault fault) {
+      this.fault = fault;
+    }
+
+    void begin() throws IOException {
+      end = fault.begin();
+    }
+
+    void end() throws IOException {
+      Closeable begun = end;
+      end = () -> {};
+      begun.close();
+    }
+
+    @Override
+    public void close() throws IOException {
+      end();
+    }
+  }
+
   private NullOverlaps() {}
 
   static List<Overlap> all() {
@@ -54,16 +84,34 @@ final class NullOverlaps {
         UPSERT.at("commit"));
   }
 
-  /** The NULL has a value to clear, so the row is stored by a correction. */
+  /**
+   * The NULL has a value to clear, so the row is stored by a correction. No hold stops that once it
+   * has begun, so each step is stopped by pausing the nodes that it needs.
+   */
   private static void queryAfterAFailure(Script script) throws IOException {
     script.run(ORDERS, FILLING);
+    // The second gateway must know the table before the coordinators stall.
+    script.await(script.rig.start(1, ROW));
     Rig.Answer seen;
-    try (Closeable _ = script.rig.hold("publish")) {
-      var clearing = script.startUpTo("publish", CLEARING);
-      try (Closeable _ = script.rig.isolate(0)) {
-        script.await(clearing);
+    try (var owners = new Stop(script.rig::stallOwners);
+        var gateway = new Stop(() -> script.rig.pause(0))) {
+      CompletableFuture<Rig.Answer> clearing;
+      try (Closeable _ = script.rig.hold("plan")) {
+        clearing = script.awaitStep("plan", script.rig.start(0, CLEARING, Duration.ofSeconds(3)));
+        owners.begin();
       }
-      seen = script.await(script.rig.start(1, ROW, Duration.ofSeconds(1)));
+      script.awaitUnheld("await_regions");
+      gateway.begin();
+      owners.end();
+      script.awaitUnheld("commit");
+      owners.begin();
+      gateway.end();
+      script.awaitUnheld("publish");
+      try (Closeable _ = script.rig.stallCoordinators()) {
+        owners.end();
+        script.await(clearing);
+        seen = script.await(script.rig.start(1, ROW, Duration.ofSeconds(1)));
+      }
     }
     // This change waits for the correction to end.
     script.run("ALTER TABLE orders ADD note TEXT");

@@ -49,7 +49,16 @@ public interface Rig {
 
   boolean isAnyHeldAt(String step) throws IOException;
 
+  /** Whether a procedure is at this step, held or not. The first gateway may be paused. */
+  boolean isAnyAt(String step) throws IOException;
+
   Closeable stallDisks() throws IOException;
+
+  Closeable stallOwners() throws IOException;
+
+  Closeable stallCoordinators() throws IOException;
+
+  Closeable pause(int gateway) throws IOException;
 
   /** Cuts a gateway from the other nodes, but not from its clients. */
   Closeable isolate(int gateway) throws IOException;

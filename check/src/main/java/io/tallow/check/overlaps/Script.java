@@ -20,12 +20,16 @@ final class Script {
   final Rig rig;
   final List<String> violations = new ArrayList<>();
 
-  /** A statement has no known outcome, so the run can be judged neither way. */
+  /** A statement has no known outcome or missed its moment, so the run cannot be judged. */
   static final class Undecided extends IOException {
     private static final long serialVersionUID = 1;
 
     Undecided(Answer answer) {
-      super(answer.error());
+      this(answer.error());
+    }
+
+    Undecided(String reason) {
+      super(reason);
     }
   }
 
@@ -101,6 +105,13 @@ final class Script {
       throw new IOException("it never reached " + step + ": " + decided(await(answer)));
     }
     return answer;
+  }
+
+  /** For a step at which only a fault keeps a procedure, and not for long. */
+  void awaitUnheld(String step) throws IOException {
+    if (!waitUpTo(Duration.ofSeconds(2), () -> rig.isAnyAt(step))) {
+      throw new Undecided("it was never seen at " + step);
+    }
   }
 
   Answer await(CompletableFuture<Answer> answer) throws IOException {

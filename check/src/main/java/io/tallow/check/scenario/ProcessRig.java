@@ -106,8 +106,36 @@ final class ProcessRig implements Rig, Closeable {
   }
 
   @Override
+  public boolean isAnyAt(String step) {
+    String query =
+        "SELECT id FROM system.procedures WHERE step = '%s' AND state NOT IN ('succeeded', 'failed', 'rolled_back')"
+            .formatted(step);
+    return !send(1, query, Duration.ZERO).rows().isEmpty();
+  }
+
+  @Override
+  public Closeable pause(int gateway) throws IOException {
+    Node node = run.testbed().nodes(Role.GATEWAY).get(gateway);
+    return run.faults().begin(FaultKind.PAUSE, node)::end;
+  }
+
+  @Override
   public Closeable stallDisks() throws IOException {
-    return run.faults().begin(FaultKind.PAUSE, run.testbed().nodes(Role.DISK))::end;
+    return stall(Role.DISK);
+  }
+
+  @Override
+  public Closeable stallOwners() throws IOException {
+    return stall(Role.STORAGE);
+  }
+
+  @Override
+  public Closeable stallCoordinators() throws IOException {
+    return stall(Role.COORDINATOR);
+  }
+
+  private Closeable stall(Role role) throws IOException {
+    return run.faults().begin(FaultKind.PAUSE, run.testbed().nodes(role))::end;
   }
 
   @Override

@@ -62,6 +62,15 @@ A refused region gets a manifest name that no object can have. No owner can then
 
 The flush at version 6 takes every region past the first, and its mark refuses the second.
 
+## A lost TTL, which is still open
+
+A model-run outside test raised a TTL, lost that change, and found that the rows which only the raise had kept expired at once. A second raise did not bring them back. 0.5.1 does the same.
+
+| Option | State |
+|---|---|
+| Treat every TTL as just shortened, so that a raise within the undrop window shows all that is left | Not built. Nothing says how far rewrites have deleted, so a raise would show ranges with holes, and views would count them. |
+| Record in each mark the TTLs, and the time before which rows may be gone | Not built. It repeats a raise that a flush shows, as for a widening. An idle region does not flush, but its limit would still let a second raise bring its rows back. |
+
 ## Serial values
 
 A client can insert any value and delete its row, and a compaction leaves no trace of it. So no gap is safe, and the operator names the next value with PostgreSQL's `RESTART WITH`. Unlike there, it never goes back, since a repeated key merges rows here and raises no error.

@@ -29,8 +29,8 @@ final class PeakTest {
       withExceptions = AssertionError.class)
   void calmsDownWithinAMinuteHoweverBusyItIs() {
     LongStream.of(
-            900192, 900111, 900264, 900228, 900027, 900306, 900207, 900012, 20208, 20019, 501321,
-            40503)
+            501579, 501732, 501093, 501615, 900282, 900264, 900099, 900066, 900027, 900228, 20208,
+            20019, 501321, 40503)
         .forEach(seed -> assertThat(new Peak(seed).run().calmAfter()).isLessThanOrEqualTo(60));
   }
 

@@ -124,11 +124,12 @@ final class HeirTest {
             .orElseThrow()
             .address()
             .host();
+    // Or the old or the next heir might be briefed, and its reads be taken for the target's.
+    stage.world.links().allowRelays(false);
+    stage.cut(List.of(heir()), Role.STORAGE);
     stage.atCommit(
         () -> stage.isAt("move_region", "reassign"),
         () -> {
-          // Or an heir might be briefed just then, and its reads be taken for the target's.
-          stage.world.links().allowRelays(false);
           stage.cut(stage.cluster.machines(Role.STORAGE), Role.STORAGE);
           noteReads();
         });

@@ -17,6 +17,7 @@ import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -82,6 +83,21 @@ final class OpenHeirTest {
   }
 
   @Test
+  void itOpensNoMoreIdleRegionsThanItHasRoomFor() {
+    var small = new Bench(1 << 20);
+    List<Briefing> idle =
+        LongStream.range(0, 1000)
+            .mapToObj(id ->
+                new Briefing(id, new Briefing.Flushed(EPOCH, 0), hotOf(KeyRange.ALL), List.of()))
+            .toList();
+    small.world.await(small.send(new StorageRequest.Brief(idle, false)));
+    small.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(small.metric("tallow_storage_heir_regions")).isEqualTo(1000);
+    assertThat(small.metric("tallow_storage_heir_regions_open")).isBetween(100.0, 192.0);
+  }
+
+  @Test
   void anHeirThatIsForgottenGivesItsMemoryBack() {
     brief(KeyRange.ALL);
     assertThat(bench.metric("tallow_storage_heir_bytes")).isPositive();
@@ -97,17 +113,20 @@ final class OpenHeirTest {
     assertThat(bench.engine.memtableBytes()).isZero();
   }
 
+  private static Briefing.Hot hotOf(KeyRange range) {
+    return new Briefing.Hot(
+        new Placement(1, List.of()),
+        new int[0],
+        List.of(),
+        List.of(),
+        new Briefing.Origin(range, EPOCH, null, 0));
+  }
+
   private void brief(KeyRange range) {
-    var hot =
-        new Briefing.Hot(
-            new Placement(1, List.of()),
-            new int[0],
-            List.of(),
-            List.of(),
-            new Briefing.Origin(range, EPOCH, null, 0));
     var rows =
         new Briefing.Rows(EPOCH, 0, 5, new long[] {3, 4}, List.of(payloadOf(3), payloadOf(4)));
-    var briefing = new Briefing(Bench.REGION, new Briefing.Flushed(EPOCH, 0), hot, List.of(rows));
+    var briefing =
+        new Briefing(Bench.REGION, new Briefing.Flushed(EPOCH, 0), hotOf(range), List.of(rows));
     bench.world.await(bench.send(new StorageRequest.Brief(List.of(briefing), true)));
   }
 

@@ -120,11 +120,17 @@ final class Fetcher {
     return fetchParts(inheritance);
   }
 
+  private boolean hasRoomFor(List<ObjectPart> parts, int length) {
+    return Inheritance.isReadByOpening(parts.getFirst())
+        ? memory.hasRoomFor(0)
+        : memory.hasRoomForParts(length);
+  }
+
   private CompletableFuture<Boolean> fetchParts(Inheritance inheritance) {
     Briefing.Hot hot = inheritance.hot();
     List<ObjectPart> parts = inheritance.nextRead();
     int length = parts.stream().mapToInt(ObjectPart::length).sum();
-    if (hot == null || parts.isEmpty() || !memory.hasRoomFor(Math.max(0, length))) {
+    if (hot == null || parts.isEmpty() || !hasRoomFor(parts, length)) {
       return completedFuture(false);
     }
     ObjectPart first = parts.getFirst();

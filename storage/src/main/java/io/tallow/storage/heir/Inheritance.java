@@ -1,5 +1,6 @@
 package io.tallow.storage.heir;
 
+import static io.tallow.storage.config.StorageConfig.BYTES_PER_REGION;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.ObjectPart;
@@ -10,13 +11,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,10 @@ final class Inheritance {
   final long regionId;
   final LogExcerpts log;
   private final Allowance memory;
-  private final Map<ObjectPart, byte[]> held = new LinkedHashMap<>();
+
+  /** The region's scans read it on their own threads. */
+  private final Map<ObjectPart, byte[]> held = new ConcurrentHashMap<>();
+
   private final Set<ObjectPart> missing = new LinkedHashSet<>();
   private Briefing.@Nullable Hot hot;
   private final Deque<LogSpan> wantedLog = new ArrayDeque<>();
@@ -74,7 +78,7 @@ final class Inheritance {
     }
     for (ObjectPart part : List.copyOf(held.keySet())) {
       if (!missing.remove(part)) {
-        take(part);
+        drop(part);
       }
     }
   }
@@ -92,7 +96,7 @@ final class Inheritance {
   }
 
   /** Only a manifest and a primer are read whole. */
-  private static boolean isReadByOpening(ObjectPart part) {
+  static boolean isReadByOpening(ObjectPart part) {
     return part.length() < 0;
   }
 
@@ -116,7 +120,7 @@ final class Inheritance {
     for (Map.Entry<ObjectPart, byte[]> part : held.entrySet()) {
       bytes += isReadByOpening(part.getKey()) ? part.getValue().length : 0;
     }
-    return memory.hasRoomFor(GROWTH_ON_OPENING * bytes);
+    return memory.hasRoomFor(BYTES_PER_REGION + GROWTH_ON_OPENING * bytes);
   }
 
   /** After a failure it stays closed until the owner names another manifest. */
@@ -129,6 +133,10 @@ final class Inheritance {
         .thenAccept(opened -> {
           if (followersGivenUp == givenUpBefore) {
             follower = opened;
+            held.keySet().stream()
+                .filter(Inheritance::isReadByOpening)
+                .toList()
+                .forEach(this::drop);
             chargeFollower();
           } else {
             opened.close();
@@ -155,7 +163,7 @@ final class Inheritance {
   }
 
   private void chargeFollower() {
-    long bytes = follower == null ? 0 : follower.heapBytes();
+    long bytes = follower == null ? 0 : BYTES_PER_REGION + follower.heapBytes();
     memory.charge(bytes - followerBytes);
     followerBytes = bytes;
   }
@@ -207,17 +215,19 @@ final class Inheritance {
   void fetched(ObjectPart part, byte[] bytes) {
     if (missing.remove(part)) {
       held.put(part, bytes);
-      memory.charge(bytes.length);
+      memory.chargePart(bytes.length);
     }
   }
 
-  /** Hands a part over, since whoever reads it caches it. */
-  byte @Nullable [] take(ObjectPart part) {
+  Map<ObjectPart, byte[]> parts() {
+    return Collections.unmodifiableMap(held);
+  }
+
+  private void drop(ObjectPart part) {
     byte[] bytes = held.remove(part);
     if (bytes != null) {
-      memory.charge(-bytes.length);
+      memory.chargePart(-bytes.length);
     }
-    return bytes;
   }
 
   /** Drops its largest part, and says whether it had any. Manifests and indexes are small. */
@@ -227,7 +237,7 @@ final class Inheritance {
     }
     ObjectPart largest =
         Collections.max(held.keySet(), Comparator.comparingInt(ObjectPart::length));
-    take(largest);
+    drop(largest);
     missing.add(largest);
     return true;
   }
@@ -242,6 +252,6 @@ final class Inheritance {
   void clear() {
     log.drop(_ -> true);
     stopFetching();
-    List.copyOf(held.keySet()).forEach(this::take);
+    List.copyOf(held.keySet()).forEach(this::drop);
   }
 }

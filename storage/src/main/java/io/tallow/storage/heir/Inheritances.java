@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -78,6 +79,7 @@ public final class Inheritances {
         fetcher.fetchInTurn(inheritance);
       }
     }
+    giveWay();
     return CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> new Briefed(unknown));
   }
@@ -111,9 +113,10 @@ public final class Inheritances {
     return hot == null ? new int[0] : hot.fields();
   }
 
-  public byte @Nullable [] take(long regionId, ObjectPart part) {
+  /** Returns the parts of objects that are here now or later. Any thread may read the map. */
+  public Map<ObjectPart, byte[]> partsOf(long regionId) {
     Inheritance inheritance = byRegion.get(regionId);
-    return inheritance == null ? null : inheritance.take(part);
+    return inheritance == null ? Map.of() : inheritance.parts();
   }
 
   /** Reads as {@link SharedLog#read} does, but from the disks only what is not here. */
@@ -137,10 +140,10 @@ public final class Inheritances {
     for (boolean anyDropped = true; anyDropped; ) {
       anyDropped = false;
       for (Inheritance each : byRegion.values()) {
-        anyDropped |= !memory.hasRoomFor(0) && each.dropAPart();
+        anyDropped |= !memory.hasRoomForParts(0) && each.dropAPart();
       }
     }
-    dropOldestWhile(_ -> !memory.hasRoomFor(0));
+    dropOldestWhile(_ -> !memory.hasRoomForParts(0));
   }
 
   private void dropOldestWhile(Predicate<Inheritance> unwanted) {

@@ -23,6 +23,7 @@ public final class RegionFolder implements RegionObjects {
   private final Services services;
   private final long regionId;
   private final long epoch;
+  private final Map<ObjectPart, byte[]> inherited;
   private Placement placement;
   private Placement rewritePlacement;
   private boolean rewriteFreesRoom;
@@ -40,6 +41,7 @@ public final class RegionFolder implements RegionObjects {
 
   public RegionFolder(Services services, long regionId, long epoch, Placement placement) {
     this.services = services;
+    inherited = services.inheritances().partsOf(regionId);
     this.regionId = regionId;
     this.epoch = epoch;
     this.placement = placement;
@@ -116,13 +118,10 @@ public final class RegionFolder implements RegionObjects {
 
   @Override
   public CompletableFuture<byte[]> read(ObjectName name, int offset, int length) {
-    return onLoop(() -> {
-      byte[] inherited =
-          services.inheritances().take(regionId, new ObjectPart(name, offset, length));
-      return inherited != null
-          ? CompletableFuture.completedFuture(inherited)
-          : services.objects().get(placement, regionId, name, offset, length);
-    });
+    byte[] held = inherited.get(new ObjectPart(name, offset, length));
+    return held != null
+        ? CompletableFuture.completedFuture(held)
+        : onLoop(() -> services.objects().get(placement, regionId, name, offset, length));
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
 import io.tallow.wire.Briefing;
 import io.tallow.wire.Done;
+import io.tallow.wire.LogSpan;
 import io.tallow.wire.Placement;
 import io.tallow.wire.StorageRequest.Brief;
 import io.tallow.wire.fair.BackgroundBudget;
@@ -37,9 +38,9 @@ final class InheritancesTest implements ObjectStore {
     brief(7, PAGE, INDEX);
 
     assertThat(reads).isEqualTo(1);
-    assertThat(inheritances.take(7, PAGE)).isEqualTo(bytes(100, 1000));
-    assertThat(inheritances.take(7, INDEX)).isEqualTo(bytes(1100, 10));
-    assertThat(inheritances.take(8, PAGE)).isNull();
+    assertThat(inheritances.partsOf(7).get(PAGE)).isEqualTo(bytes(100, 1000));
+    assertThat(inheritances.partsOf(7).get(INDEX)).isEqualTo(bytes(1100, 10));
+    assertThat(inheritances.partsOf(8).get(PAGE)).isNull();
   }
 
   @Test
@@ -68,6 +69,19 @@ final class InheritancesTest implements ObjectStore {
     inheritances.giveWay();
 
     assertThat(heldBytes()).isEqualTo(ofLog + 2 * INDEX.length());
+  }
+
+  @Test
+  void rowsTakeTheRoomOfPages() {
+    spareBytes = 2500;
+    brief(7, PAGE);
+    brief(8, PAGE);
+    var rows = new Briefing.Rows(1, 0, 1, new long[] {0}, List.of(new byte[900]));
+    inheritances.brief(new Brief(List.of(new Briefing(7, FLUSHED, null, List.of(rows))), false));
+
+    assertThat(heldBytes()).isLessThan((double) spareBytes);
+    assertThat(inheritances.read(7, new LogSpan(1, 0, 1, List.of()), 1000).join().payloads())
+        .hasSize(1);
   }
 
   @Test

@@ -45,6 +45,9 @@ final class EngineBenchmark {
   private static final int FIRST_FIELD = 10;
   private static final int SLOW_EVERY = 30;
 
+  /** Asks for no totals by minute, and so times the rows alone. */
+  private static final boolean UNASKED = Boolean.getBoolean("tallow.unasked");
+
   /** In ticks. The first half hold a row back, and the second half repeat it. */
   private static final int[] DELAYS = {3, 20, 90, 400, 2, 2, 2, 2};
 
@@ -106,7 +109,7 @@ final class EngineBenchmark {
         nanos[2] += time(() -> region.compact(Turbines.SCHEMA, now, false));
         nanos[3] += Boolean.getBoolean("tallow.rollup") ? time(() -> rollUp(now)) : 0;
       }
-      if (tick * period >= 3000 * SECOND) {
+      if (tick * period >= 3000 * SECOND && !UNASKED) {
         queryBetweenWrites(now);
       }
     }
@@ -121,6 +124,12 @@ final class EngineBenchmark {
         perSample(region.folder.bytesWritten.get()),
         perSample(region.engine.cachedBytes()),
         mostUnflushed / 1e6);
+    if (UNASKED) {
+      scanRows("as written");
+      region.flush(Turbines.SCHEMA, START + 3600 * SECOND);
+      scanRows("flushed");
+      return;
+    }
     System.out.printf(
         "  between writes, in microseconds (median, mean, longest): farm %s, fleet %s%n",
         spread(farmNanos), spread(fleetNanos));
@@ -200,6 +209,20 @@ final class EngineBenchmark {
             sorted[sorted.length / 2],
             Arrays.stream(sorted).sum() / sorted.length,
             sorted[sorted.length - 1]);
+  }
+
+  /** Buckets that are off by a nanosecond cannot use totals by minute. */
+  private void scanRows(String state) {
+    Expression value = new Expression.Column(FIRST_FIELD, ValueType.DOUBLE);
+    Expression day = new Expression.Bucket(TIME, 86_400 * SECOND, 1);
+    Expression minute = new Expression.Bucket(TIME, 60 * SECOND, 1);
+    double thousands = series * 3575.0 * SECOND / period / 1000;
+    System.out.printf(
+        "  %s, in ns a value: sum %.2f, by farm and minute %.2f; last %d microseconds%n",
+        state,
+        median(List.of(), groups(List.of(day), Function.SUM, value)) / thousands,
+        median(List.of(), groups(List.of(FARM, minute), Function.SUM, value)) / thousands,
+        median(List.of(), groups(List.of(TURBINE), Function.LAST, value)));
   }
 
   private double perSample(long total) {

@@ -37,6 +37,16 @@ public final class DoubleDecoder {
     }
   }
 
+  /** Fills the range with {@link Digits} instead, and returns their form, if it has one. */
+  public int decodeDigits(ByteSource source, int count, long[] digits, int from, int to) {
+    int form = source.getByte();
+    if (!Digits.isOwn(form)) {
+      return Digits.NONE;
+    }
+    decoder.decode(source, count, digits, from, to);
+    return form;
+  }
+
   private void convert(int form, long[] bits, int from, int to) {
     int route = DoubleForm.route(form);
     if (to - from >= FEWEST_TO_DIVIDE_TOGETHER && route <= DoubleForm.FLOAT_DECIMAL) {

@@ -54,6 +54,12 @@ public final class DoubleEncoder {
     }
   }
 
+  /** Encodes a range of at least one value, given as {@link Digits}. */
+  public void encodeDigits(int form, long[] digits, int from, int to, ByteSink sink) {
+    sink.putByte(form);
+    encoder.encode(digits, from, to, sink);
+  }
+
   /** Picks a form, and leaves the values converted to it. */
   private int chooseDecimalForm(long[] bits, int from, int to) {
     for (int route = DoubleForm.DECIMAL;

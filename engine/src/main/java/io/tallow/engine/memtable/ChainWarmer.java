@@ -3,7 +3,7 @@ package io.tallow.engine.memtable;
 /**
  * Pulls the rows of the next few series into the processor's cache.
  *
- * <p>Following one chain waits for memory at every row. Following many in step overlaps those
+ * <p>Following one chain waits for memory at every link. Following many in step overlaps those
  * waits.
  */
 final class ChainWarmer {
@@ -14,44 +14,104 @@ final class ChainWarmer {
 
   private static final int CACHE_LINE = 64;
   private static final int MOST_BYTES_A_ROW = 512;
+  private static final int MOST_COLUMNS = 32;
+  private static final int FIELDS_FOR_WHOLE_ROWS = 5;
 
   private final MemtableView view;
-  private final int[] addresses = new int[SERIES];
-  private int count;
+  private final CellReader reader;
+  private final int[] loose = new int[SERIES];
+  private final int[] blocks = new int[SERIES];
+  private int looseCount;
+  private int blockCount;
 
   /** Keeps the compiler from dropping the loads. */
   @SuppressWarnings("UnusedVariable")
   private int loaded;
 
-  ChainWarmer(MemtableView view) {
+  ChainWarmer(MemtableView view, CellReader reader) {
     this.view = view;
+    this.reader = reader;
   }
 
-  void add(int series) {
-    addresses[count++] = view.head(series);
+  void add(int series, long minTime, boolean onlyLast) {
+    blocks[blockCount] = view.blockHead(series);
+    boolean hasBlocks = blocks[blockCount] != Arena.NONE;
+    blockCount += hasBlocks ? 1 : 0;
+    if (!(onlyLast && hasBlocks) && view.latestLooseTime(series) >= minTime) {
+      loose[looseCount++] = view.looseHead(series);
+    }
     loaded +=
         view.tagSets.length(series) == 0 ? 0 : view.tagSets.text()[view.tagSets.offset(series)];
   }
 
   /** Touches the added series' newest rows, up to a depth or back to a time. */
-  void warm(int depth, long minTime, boolean wholeRows) {
-    int reach = wholeRows ? Math.min(view.meanRowBytes(), MOST_BYTES_A_ROW) : RowArena.CELLS + 1;
+  void warm(int depth, long minTime, int fields) {
+    warmLooseRows(depth, minTime, fields >= FIELDS_FOR_WHOLE_ROWS);
+    for (int level = 0; level < depth && blockCount > 0; level++) {
+      warmBlocks(minTime, depth == 1);
+    }
+    looseCount = 0;
+    blockCount = 0;
+  }
+
+  private void warmLooseRows(int depth, long minTime, boolean wholeRows) {
+    int reach = wholeRows ? Math.min(view.meanRowBytes(), MOST_BYTES_A_ROW) : LooseRow.CELLS + 1;
     int sum = 0;
-    for (int level = 0; level < depth && count > 0; level++) {
+    for (int level = 0; level < depth && looseCount > 0; level++) {
       int kept = 0;
-      for (int i = 0; i < count; i++) {
-        byte[] page = view.page(addresses[i]);
-        int row = RowArena.offset(addresses[i]);
-        int previous = RowArena.previous(page, row);
+      for (int i = 0; i < looseCount; i++) {
+        byte[] page = view.page(loose[i]);
+        int row = Arena.offset(loose[i]);
+        int previous = Arena.previous(page, row);
         for (int at = Math.min(row + reach, page.length) - 1; at > row; at -= CACHE_LINE) {
           sum += page[at];
         }
-        addresses[kept] = previous;
-        kept += previous != RowArena.NONE && RowArena.time(page, row) >= minTime ? 1 : 0;
+        loose[kept] = previous;
+        kept += previous != Arena.NONE && LooseRow.time(page, row) >= minTime ? 1 : 0;
       }
-      count = kept;
+      looseCount = kept;
     }
-    count = 0;
     loaded += sum;
+  }
+
+  /** Touches the next level of headers. Each says where the rest of its block is. */
+  private void warmBlocks(long minTime, boolean onlyLast) {
+    int sum = 0;
+    for (int i = 0; i < blockCount; i++) {
+      sum += view.page(blocks[i])[Arena.offset(blocks[i])];
+    }
+    int kept = 0;
+    for (int i = 0; i < blockCount; i++) {
+      byte[] page = view.page(blocks[i]);
+      int block = Arena.offset(blocks[i]);
+      if (onlyLast) {
+        int last = Block.count(page, block) - 1;
+        sum += Block.mark(page, block, last) + touch(page, block, last, last);
+      }
+      blocks[kept] = Arena.previous(page, block);
+      kept += blocks[kept] != Arena.NONE && Block.latestBefore(page, block) >= minTime ? 1 : 0;
+    }
+    blockCount = kept;
+    loaded += sum;
+  }
+
+  /** Touches the times and the selected cells of a block that is about to be read. */
+  void warmColumns(byte[] page, int block, int count) {
+    loaded += touch(page, block, 0, count - 1);
+  }
+
+  private int touch(byte[] page, int block, int firstRow, int lastRow) {
+    int sum = 0;
+    for (int row = lastRow; row >= firstRow; row -= CACHE_LINE / Long.BYTES) {
+      sum += (int) Block.time(page, block, row);
+    }
+    int[] words = reader.layout(Block.shape(page, block)).words();
+    int stride = Block.stride(page, block);
+    int firstCell = Block.cells(page, block, firstRow);
+    int lastCell = Block.cells(page, block, lastRow);
+    for (int column = 0; column < Math.min(words.length, MOST_COLUMNS); column++) {
+      sum += page[firstCell + words[column] * stride] + page[lastCell + words[column] * stride];
+    }
+    return sum;
   }
 }

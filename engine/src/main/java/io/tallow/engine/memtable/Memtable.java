@@ -2,40 +2,29 @@ package io.tallow.engine.memtable;
 
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.UnflushedRows;
+import io.tallow.model.batch.FieldKind;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.bytes.ByteInterner;
 import io.tallow.model.expression.Timestamps;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recent rows, chained by series in order of arrival. Applying a row costs one look-up and one copy
- * however wide it is; sorting, merging and decoding are left to readers, on other threads.
+ * Recent rows, in {@link Chains} by series. Applying a row costs one look-up and one copy; sorting,
+ * merging and decoding are left to readers, on other threads.
  */
 public final class Memtable {
-  static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
-  static final VarHandle TIMES = MethodHandles.arrayElementVarHandle(long[].class);
-
-  /** A collector that resends goes back some seconds, and a search runs on the region's thread. */
-  private static final int DEEPEST_SEARCH = 32;
-
-  private final RowArena arena;
+  private final Arena arena;
+  private final Chains chains;
   private final PagePool pool;
   private final long seed;
   private final int generation;
   private final SeriesDictionary dictionary;
   private final long inheritedBytes;
   private final ByteInterner shapes;
-  private long[] earliestTimes = {};
-  private long[] latestTimes = {};
-  private int[] heads = {};
-  private int[] largestRows = {};
+  private final BitSet shapesWithTexts = new BitSet();
   private int[] shapeOfBatchShape = new int[4];
-  private int lastAddress;
-  private int seriesCount;
   private long rowCount;
   private long minTime = Long.MAX_VALUE;
   private long maxTime = Long.MIN_VALUE;
@@ -61,7 +50,8 @@ public final class Memtable {
 
   private Memtable(long seed, PagePool pool, int generation, SeriesDictionary dictionary) {
     this.pool = pool;
-    arena = new RowArena(pool);
+    arena = new Arena(pool);
+    chains = new Chains(arena);
     this.generation = generation;
     this.seed = seed;
     this.dictionary = dictionary;
@@ -72,7 +62,7 @@ public final class Memtable {
   /** Returns an empty memtable to take this one's place. This one must take no more rows. */
   public Memtable successor(long mostKeptBytes) {
     boolean seriesRecur =
-        seriesCount * 2L > dictionary.size() && dictionary.heapBytes() <= mostKeptBytes;
+        chains.seriesCount() * 2L > dictionary.size() && dictionary.heapBytes() <= mostKeptBytes;
     return new Memtable(
         seed, pool, generation + 1, seriesRecur ? dictionary : new SeriesDictionary(seed));
   }
@@ -92,11 +82,11 @@ public final class Memtable {
     RowBatchReader rows = new RowBatchReader(batch);
     int batchShapes = 0;
     int series = 0;
+    chains.startBatch();
     while (rows.next()) {
       if (rows.shape() == batchShapes) {
         shapeOfBatchShape = IntArrays.grow(shapeOfBatchShape, batchShapes + 1);
-        shapeOfBatchShape[batchShapes++] =
-            shapes.intern(batch, rows.shapeOffset(), rows.shapeLength());
+        shapeOfBatchShape[batchShapes++] = numberOfShape(batch, rows);
       }
       series = rows.repeatsTags() ? series : dictionary.numberOf(batch, rows);
       if (listener != null) {
@@ -108,63 +98,37 @@ public final class Memtable {
     return earliest;
   }
 
+  private int numberOfShape(byte[] batch, RowBatchReader row) {
+    int known = shapes.size();
+    int shape = shapes.intern(batch, row.shapeOffset(), row.shapeLength());
+    if (shape == known) {
+      for (int field : RowBatchReader.fieldsOfShape(batch, row.shapeOffset())) {
+        if (FieldKind.of(field) == FieldKind.TEXT) {
+          shapesWithTexts.set(shape);
+        }
+      }
+    }
+    return shape;
+  }
+
   /** Looks for a row's time among the last rows of its series. */
   public Match find(int series, byte[] batch, RowBatchReader row) {
-    long time = row.time();
-    int address =
-        series < heads.length && time <= latestTimes[series] ? heads[series] : RowArena.NONE;
-    for (int depth = 0; address != RowArena.NONE && depth < DEEPEST_SEARCH; depth++) {
-      byte[] page = RowArena.page(arena.pages(), address);
-      int offset = RowArena.offset(address);
-      if (RowArena.time(page, offset) == time) {
-        int cells = offset + RowArena.CELLS;
-        boolean isEqual =
-            RowArena.shape(page, offset) == shapeOfBatchShape[row.shape()]
-                && Arrays.equals(
-                    page,
-                    cells,
-                    Math.min(page.length, cells + row.cellsLength()),
-                    batch,
-                    row.cellsOffset(),
-                    row.cellsOffset() + row.cellsLength());
-        return isEqual ? Match.EQUAL : Match.OTHER_OR_UNKNOWN;
-      }
-      boolean restIsOlder = RowArena.time(page, offset) < time && RowArena.isLatest(page, offset);
-      address = restIsOlder ? RowArena.NONE : RowArena.previous(page, offset);
-    }
-    return address == RowArena.NONE ? Match.NONE : Match.OTHER_OR_UNKNOWN;
+    return chains.find(series, shapeOfBatchShape[row.shape()], batch, row);
   }
 
   private void append(int series, byte[] batch, RowBatchReader row) {
-    if (series >= heads.length) {
-      heads = Arrays.copyOf(heads, Math.max(dictionary.size(), heads.length * 2));
-      earliestTimes = Arrays.copyOf(earliestTimes, heads.length);
-      latestTimes = Arrays.copyOf(latestTimes, heads.length);
-    }
-    if (row.cellsLength() > UnflushedRows.ORDINARY_ROW_BYTES) {
-      largestRows = IntArrays.grow(largestRows, series + 1);
-      largestRows[series] = Math.max(largestRows[series], row.cellsLength());
-    }
     long time = row.time();
-    int previous = heads[series];
-    boolean isLatest = previous == RowArena.NONE || time > latestTimes[series];
-    if (isLatest) {
-      latestTimes[series] = time;
-    }
-    if (previous == RowArena.NONE || (!isLatest && time < earliestTimes[series])) {
-      TIMES.setOpaque(earliestTimes, series, time);
-    }
     int shape = shapeOfBatchShape[row.shape()];
-    lastAddress =
-        arena.append(previous, shape, isLatest, time, batch, row.cellsOffset(), row.cellsLength());
-    HEADS.setRelease(heads, series, lastAddress);
+    boolean hasLongTexts =
+        row.cellsLength() > UnflushedRows.ORDINARY_ROW_BYTES && shapesWithTexts.get(shape);
+    chains.expect(series, dictionary.size());
+    chains.append(series, shape, hasLongTexts, batch, row);
     // Most rows share the latest time, and so need no division.
     if (time != maxTime && time > latestTimeWithNanoseconds && time % Timestamps.MICROSECOND != 0) {
       latestTimeWithNanoseconds = time;
     }
     minTime = Math.min(minTime, time);
     maxTime = Math.max(maxTime, time);
-    seriesCount += previous == RowArena.NONE ? 1 : 0;
     rowCount++;
   }
 
@@ -178,10 +142,10 @@ public final class Memtable {
   }
 
   /**
-   * Returns how far the region's writes have got. It grows with each row, also across memtables.
+   * Returns how far the region's writes have got. It grows with each batch, also across memtables.
    */
   public long position() {
-    return (long) generation << Integer.SIZE | lastAddress;
+    return (long) generation << Integer.SIZE | arena.lastAddress();
   }
 
   /** Returns the latest time that is no whole microsecond, or {@code Long.MIN_VALUE}. */
@@ -204,22 +168,15 @@ public final class Memtable {
 
   /** Returns the memory that these rows have added. */
   public long heapBytes() {
-    long seriesBytes = dictionary.heapBytes() - inheritedBytes + 20L * heads.length;
+    long seriesBytes = dictionary.heapBytes() - inheritedBytes + chains.heapBytes();
     return isEmpty() ? 0 : arena.heapBytes() + shapes.heapBytes() + seriesBytes;
   }
 
   /** Returns exactly the rows applied so far, for any thread. */
   public UnflushedRows view() {
     Extent extent =
-        new Extent(Long.MIN_VALUE, Long.MAX_VALUE, minTime, maxTime, seriesCount, rowCount);
-    return new MemtableView(
-        arena,
-        lastAddress,
-        heads,
-        earliestTimes,
-        largestRows,
-        dictionary.view(),
-        shapes.strings(),
-        extent);
+        new Extent(
+            Long.MIN_VALUE, Long.MAX_VALUE, minTime, maxTime, chains.seriesCount(), rowCount);
+    return new MemtableView(arena, chains.heads(), dictionary.view(), shapes.strings(), extent);
   }
 }

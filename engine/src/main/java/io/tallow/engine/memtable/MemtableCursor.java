@@ -2,6 +2,7 @@ package io.tallow.engine.memtable;
 
 import static io.tallow.engine.series.UnflushedRows.ORDINARY_ROW_BYTES;
 
+import io.tallow.engine.codec.Digits;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.bytes.ByteInterner;
@@ -11,9 +12,11 @@ import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a memtable series by series, turning each one's rows into columns when first asked. */
+/** Reads a memtable series by series, putting each one's rows in order when first asked. */
 final class MemtableCursor extends SeriesSource {
-  private static final int FIELDS_FOR_WHOLE_ROWS = 5;
+  /** Rows with a smaller share of the selected fields are read for all fields at once. */
+  private static final int FIELDS_PER_DENSE_CELL = 8;
+
   private static final int MOST_ROOM_PER_SAMPLE = 4;
 
   private final MemtableView view;
@@ -21,7 +24,8 @@ final class MemtableCursor extends SeriesSource {
   private final Selection selection;
   private final int mark;
   private final CellReader cells;
-  private final SeriesRows rows;
+  private final Runs rows;
+  private final LastRow lastRow;
   private final ChainWarmer warmer;
   private final int @Nullable [] candidates;
   private Samples[] columns = {};
@@ -32,8 +36,7 @@ final class MemtableCursor extends SeriesSource {
   /** Read once for each series, since a write can change it between two steps of one read. */
   private int largestRow;
 
-  private boolean loaded;
-  private long loadedFrom;
+  private boolean isSparse;
   private long textBytes;
 
   /** The rows that {@link #columns} hold. */
@@ -48,8 +51,9 @@ final class MemtableCursor extends SeriesSource {
     this.order = order;
     this.selection = selection;
     cells = new CellReader(view, selection.fields());
-    rows = new SeriesRows(view, charge);
-    warmer = new ChainWarmer(view);
+    warmer = new ChainWarmer(view, cells);
+    rows = new Runs(view, warmer, charge);
+    lastRow = new LastRow(view, cells);
     candidates = order.candidates(selection, view.tagSets);
     position = order.firstAtOrAfter(selection.keys().first()) - 1;
   }
@@ -65,7 +69,7 @@ final class MemtableCursor extends SeriesSource {
     ByteInterner.Strings tagSets = view.tagSets;
     setSeries(
         order.keys()[position], tagSets.text(), tagSets.offset(series), tagSets.length(series));
-    loaded = false;
+    rows.moveTo(series, selection.maxTime());
     return true;
   }
 
@@ -79,7 +83,7 @@ final class MemtableCursor extends SeriesSource {
     for (; isInRange(next); next = candidateFrom(next + 1)) {
       int each = order.series()[next];
       if (each < tagSets.size()
-          && view.head(each) > mark
+          && view.hasRowsAfter(mark, each)
           && selection.tags().matches(tagSets, each)) {
         break;
       }
@@ -108,11 +112,11 @@ final class MemtableCursor extends SeriesSource {
     }
     int next = position;
     for (int i = 0; i < ChainWarmer.SERIES && isInRange(next); i++) {
-      warmer.add(order.series()[next]);
+      warmer.add(order.series()[next], minTime, depth == 1);
       next = nextSelected(next + 1);
     }
     warmedUntil = next;
-    warmer.warm(depth, minTime, selection.fields().length >= FIELDS_FOR_WHOLE_ROWS);
+    warmer.warm(depth, minTime, selection.fields().length);
   }
 
   @Override
@@ -137,46 +141,68 @@ final class MemtableCursor extends SeriesSource {
 
   @Override
   public void read(int field, long minTime, long maxTime, Samples into) {
-    Samples times = load(minTime);
+    load(minTime);
+    readLoaded(field, minTime, maxTime, into);
+    while (rows.wholeThrough() < maxTime) {
+      long next = rows.wholeThrough() + 1;
+      load(next);
+      readLoaded(field, next, maxTime, into);
+    }
+  }
+
+  private void readLoaded(int field, long minTime, long maxTime, Samples into) {
     int from = rows.firstAtOrAfter(minTime);
     int to = rows.firstAfter(maxTime);
     if (from >= to) {
       return;
     }
     if (field == ROW_TIMES && rows.isUniform()) {
-      into.append(times, from, to);
+      into.append(rows.times, from, to);
     } else if (field == ROW_TIMES) {
-      // The first may have the time of an older source's last row, and must still be appended.
-      into.append(times, from, from + 1);
-      for (int i = from + 1; i < to; i++) {
-        into.placeFor(times.times[i]);
-      }
+      appendDistinctTimes(from, to, into);
     } else if (into.holds == Samples.Holds.TEXTS && hasLargeRows()) {
       readLongTexts(from, to, field, into);
-    } else if (rows.isUniform()) {
-      cells.readUniform(rows, from, to, field, into);
-    } else {
+    } else if (isSparse) {
       transpose(from, to);
       into.append(columns[field], 0, columns[field].size);
+    } else {
+      cells.read(rows, from, to, field, into);
     }
+  }
+
+  @Override
+  public int readDigits(int field, long minTime, long maxTime, Samples into) {
+    load(minTime);
+    if (isSparse || rows.wholeThrough() < maxTime) {
+      return Digits.NONE;
+    }
+    int start = into.size;
+    cells.readCells(rows, rows.firstAtOrAfter(minTime), rows.firstAfter(maxTime), field, into);
+    return into.size == start ? Digits.EMPTY : Digits.ofCells(into.numbers, start, into.size);
+  }
+
+  /** The first may have the time of an older source's last row, and must still be appended. */
+  private void appendDistinctTimes(int from, int to, Samples into) {
+    into.reserve(into.size + to - from);
+    long[] times = rows.times.times;
+    int last = into.size;
+    into.times[last] = times[from];
+    for (int i = from + 1; i < to; i++) {
+      last += times[i] != times[i - 1] ? 1 : 0;
+      into.times[last] = times[i];
+    }
+    into.size = last + 1;
   }
 
   /** Decodes one field alone, since the writes to one row can add up to any size. */
   @SuppressWarnings("ReferenceEquality") // A repeated text is one object.
   private void readLongTexts(int from, int to, int field, Samples into) {
-    Samples texts = new Samples(Samples.Holds.TEXTS);
-    for (int i = from; i < to; i++) {
-      byte[] page = view.page(rows.addresses[i]);
-      int row = RowArena.offset(rows.addresses[i]);
-      if (cells.find(page, row, field) != CellReader.ABSENT) {
-        cells.read(page, row, field, texts);
-      }
+    int start = into.size;
+    cells.read(rows, from, to, field, into);
+    for (int i = start; i < into.size; i++) {
+      boolean isRepeated = i > start && into.texts[i] == into.texts[i - 1];
+      textBytes += isRepeated ? 0 : TextReader.heapBytesOf(into.texts[i]);
     }
-    for (int i = 0; i < texts.size; i++) {
-      boolean isRepeated = i > 0 && texts.texts[i] == texts.texts[i - 1];
-      textBytes += isRepeated ? 0 : TextReader.heapBytesOf(texts.texts[i]);
-    }
-    into.append(texts, 0, texts.size);
   }
 
   @Override
@@ -188,17 +214,27 @@ final class MemtableCursor extends SeriesSource {
 
   /** Finds the series' rows from a time on, and returns their times. */
   private Samples load(long minTime) {
-    if (!loaded || (minTime < loadedFrom && rows.leftOutOlder()) || minTime > rows.wholeThrough()) {
-      loaded = true;
-      loadedFrom = minTime;
+    if (!rows.reaches(minTime)) {
       transposedTo = 0;
       warm(ChainWarmer.DEEPEST, minTime);
-      rows.collect(series, minTime, selection.maxTime());
+      rows.load(minTime);
+      isSparse = !rows.isUniform() && lacksMostFields();
     }
     return rows.times;
   }
 
-  /** Goes row by row, so that sparse rows cost only what they hold. */
+  private boolean lacksMostFields() {
+    if (selection.fields().length <= FIELDS_PER_DENSE_CELL) {
+      return false;
+    }
+    long present = 0;
+    for (int run = 0; run < rows.size; run++) {
+      present += cells.layout(rows.shapes[run]).fields().length;
+    }
+    return present * FIELDS_PER_DENSE_CELL < (long) rows.size * selection.fields().length;
+  }
+
+  /** Goes run by run, so that sparse rows cost only what they hold. */
   private void transpose(int from, int to) {
     if (from == transposedFrom && to == transposedTo) {
       return;
@@ -212,11 +248,7 @@ final class MemtableCursor extends SeriesSource {
     for (int field = 0; field < columns.length; field++) {
       empty(field);
     }
-    boolean withTexts = !hasLargeRows();
-    for (int i = from; i < to; i++) {
-      int address = rows.addresses[i];
-      cells.readAll(view.page(address), RowArena.offset(address), columns, withTexts);
-    }
+    cells.readAll(rows, from, to, columns, !hasLargeRows());
   }
 
   /** A field keeps only the room that it last needed, since each series may have other fields. */
@@ -233,28 +265,9 @@ final class MemtableCursor extends SeriesSource {
   @Override
   public void readLast(int field, long minTime, long maxTime, Samples into) {
     warm(1, minTime);
-    int best = RowArena.NONE;
-    long bestTime = minTime;
-    for (int address = view.head(series); address != RowArena.NONE; ) {
-      byte[] page = view.page(address);
-      int row = RowArena.offset(address);
-      long time = RowArena.time(page, row);
-      if (time <= maxTime
-          && (best == RowArena.NONE ? time >= minTime : time > bestTime)
-          && (field == ROW_TIMES || cells.find(page, row, field) != CellReader.ABSENT)) {
-        best = address;
-        bestTime = time;
-      }
-      boolean restIsOlder = time <= bestTime && RowArena.isLatest(page, row);
-      address = restIsOlder ? RowArena.NONE : RowArena.previous(page, row);
-    }
-    if (best != RowArena.NONE && field == ROW_TIMES) {
-      into.placeFor(bestTime);
-    } else if (best != RowArena.NONE) {
-      cells.read(view.page(best), RowArena.offset(best), field, into);
-      if (into.holds == Samples.Holds.TEXTS && hasLargeRows()) {
-        textBytes += TextReader.heapBytesOf(into.texts[into.size - 1]);
-      }
+    boolean isFound = lastRow.read(series, field, minTime, maxTime, into);
+    if (isFound && field != ROW_TIMES && into.holds == Samples.Holds.TEXTS && hasLargeRows()) {
+      textBytes += TextReader.heapBytesOf(into.texts[into.size - 1]);
     }
   }
 

@@ -24,31 +24,24 @@ final class MemtableView implements UnflushedRows {
   final ByteInterner.Strings tagSets;
   final ByteInterner.Strings shapes;
 
-  private final RowArena arena;
+  private final Arena arena;
   private final byte[][] pages;
   private final int lastAddress;
-  private final int[] heads;
-  private final long[] earliestTimes;
-  private final int[] largestRows;
+  private final Chains.Heads heads;
   private final SeriesDictionary.View series;
   private final Extent extent;
   private final int meanRowBytes;
 
   MemtableView(
-      RowArena arena,
-      int lastAddress,
-      int[] heads,
-      long[] earliestTimes,
-      int[] largestRows,
+      Arena arena,
+      Chains.Heads heads,
       SeriesDictionary.View series,
       ByteInterner.Strings shapes,
       Extent extent) {
     this.arena = arena;
     this.pages = arena.pages();
-    this.lastAddress = lastAddress;
-    this.earliestTimes = earliestTimes;
+    this.lastAddress = arena.lastAddress();
     this.heads = heads;
-    this.largestRows = largestRows;
     this.series = series;
     this.tagSets = series.tagSets();
     this.shapes = shapes;
@@ -135,12 +128,18 @@ final class MemtableView implements UnflushedRows {
 
   /** Returns a size that no row of a series passes. Rows after this view can raise it. */
   int largestRow(int number) {
-    return Math.max(ORDINARY_ROW_BYTES, number < largestRows.length ? largestRows[number] : 0);
+    int[] largest = heads.largestRows();
+    return Math.max(ORDINARY_ROW_BYTES, number < largest.length ? largest[number] : 0);
   }
 
   /** Returns a time before which a series, which has rows in this view, has none. */
   long earliestTime(int number) {
-    return (long) Memtable.TIMES.getOpaque(earliestTimes, number);
+    return (long) Chains.TIMES.getOpaque(heads.earliestTimes(), number);
+  }
+
+  /** Returns a time after which such a series has no loose row. */
+  long latestLooseTime(int number) {
+    return (long) Chains.TIMES.getOpaque(heads.latestLooseTimes(), number);
   }
 
   int meanRowBytes() {
@@ -148,21 +147,35 @@ final class MemtableView implements UnflushedRows {
   }
 
   byte[] page(int address) {
-    return RowArena.page(pages, address);
+    return Arena.page(pages, address);
   }
 
   int[] fieldsOf(int shape) {
     return RowBatchReader.fieldsOfShape(shapes.text(), shapes.offset(shape));
   }
 
-  /**
-   * Returns a series' last row in this view, if it has one, stepping back over any that came later.
-   */
-  int head(int number) {
-    int address =
-        number < heads.length ? (int) Memtable.HEADS.getAcquire(heads, number) : RowArena.NONE;
+  /** Returns true if a series has rows here, unless it is plain that none came after a mark. */
+  boolean hasRowsAfter(int mark, int number) {
+    // Every series begins with a loose row.
+    return number < heads.loose().length
+        && heads.lastMarks()[number] > mark
+        && looseHead(number) != Arena.NONE;
+  }
+
+  /** Returns a series' last loose row in this view, if it has one. */
+  int looseHead(int number) {
+    return withinView((int) Chains.HEADS.getAcquire(heads.loose(), number));
+  }
+
+  /** Returns its last block, if it has one. Only that block can have rows after this view. */
+  int blockHead(int number) {
+    return withinView((int) Chains.HEADS.getAcquire(heads.blocks(), number));
+  }
+
+  private int withinView(int head) {
+    int address = head;
     while (address > lastAddress) {
-      address = RowArena.previous(RowArena.page(arena.pages(), address), RowArena.offset(address));
+      address = Arena.previous(Arena.page(arena.pages(), address), Arena.offset(address));
     }
     return address;
   }

@@ -1,4 +1,4 @@
-/** Rows that are not flushed yet, kept as they arrived and read without locks. */
+/** Rows that are not flushed yet, in columns where they come in order, and read without locks. */
 @NullMarked
 package io.tallow.engine.memtable;
 

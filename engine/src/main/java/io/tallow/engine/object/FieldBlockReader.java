@@ -1,5 +1,6 @@
 package io.tallow.engine.object;
 
+import io.tallow.engine.codec.Digits;
 import io.tallow.engine.codec.TextCodec;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.bytes.ByteSource;
@@ -52,12 +53,20 @@ final class FieldBlockReader {
 
   /** Appends the entry's samples from one row of its chunk up to another. */
   void read(ChunkTimes chunk, int firstRow, int endRow, Samples into) {
+    var _ = read(chunk, firstRow, endRow, false, into);
+  }
+
+  /** Appends them as {@link Digits}, and returns their form. */
+  int readDigits(ChunkTimes chunk, int firstRow, int endRow, Samples into) {
+    return firstRow < endRow ? read(chunk, firstRow, endRow, true, into) : Digits.EMPTY;
+  }
+
+  private int read(ChunkTimes chunk, int firstRow, int endRow, boolean asDigits, Samples into) {
     int start = into.size;
     if (!sparse) {
       int wanted = chunk.rowCount() - firstRow;
       chunk.appendTimes(firstRow, endRow, into);
-      decode(entryStart, chunk.rowCount(), wanted, into, start);
-      return;
+      return decode(entryStart, chunk.rowCount(), wanted, asDigits, into, start);
     }
     ByteSource source = decoders.source.moveTo(block.array(), entryStart);
     int count = source.getCount();
@@ -68,11 +77,11 @@ final class FieldBlockReader {
     int first = positionOf(rows, needed, firstRow);
     int end = positionOf(rows, needed, endRow);
     if (first == end) {
-      return;
+      return Digits.EMPTY;
     }
     into.reserve(start + end - first);
     chunk.appendTimes(rows, first, end, into);
-    decode(valuesStart, count, needed - first, into, start);
+    return decode(valuesStart, count, needed - first, asDigits, into, start);
   }
 
   private static int positionOf(long[] rows, int count, int row) {
@@ -110,25 +119,31 @@ final class FieldBlockReader {
   }
 
   /** Decodes an entry's newest values, and keeps the first of them, which have their times. */
-  private void decode(int position, int count, int newest, Samples into, int start) {
+  private int decode(
+      int position, int count, int newest, boolean asDigits, Samples into, int start) {
     ByteSource source = decoders.source.moveTo(block.array(), position);
     if (kind == FieldKind.TEXT) {
       TextCodec.decode(source, count, newest, decoders.integers, into.texts, start, into.size);
+      return Digits.NONE;
     } else if (start + newest <= into.times.length) {
-      decodeNumbers(source, count, into.numbers, start, start + newest);
-    } else {
-      // A scan of many fields in short windows must not keep a whole chunk of each.
-      long[] all = decoders.numbers(newest);
-      decodeNumbers(source, count, all, 0, newest);
-      System.arraycopy(all, 0, into.numbers, start, into.size - start);
+      return decodeNumbers(source, count, asDigits, into.numbers, start, start + newest);
     }
+    // A scan of many fields in short windows must not keep a whole chunk of each.
+    long[] all = decoders.numbers(newest);
+    int form = decodeNumbers(source, count, asDigits, all, 0, newest);
+    System.arraycopy(all, 0, into.numbers, start, into.size - start);
+    return form;
   }
 
-  private void decodeNumbers(ByteSource source, int count, long[] into, int from, int to) {
-    if (kind == FieldKind.DOUBLE) {
+  private int decodeNumbers(
+      ByteSource source, int count, boolean asDigits, long[] into, int from, int to) {
+    if (asDigits) {
+      return decoders.doubles.decodeDigits(source, count, into, from, to);
+    } else if (kind == FieldKind.DOUBLE) {
       decoders.doubles.decode(source, count, into, from, to);
     } else {
       decoders.integers.decode(source, count, into, from, to);
     }
+    return Digits.NONE;
   }
 }

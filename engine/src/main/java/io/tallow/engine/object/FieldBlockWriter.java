@@ -1,5 +1,6 @@
 package io.tallow.engine.object;
 
+import io.tallow.engine.codec.Digits;
 import io.tallow.engine.codec.DoubleEncoder;
 import io.tallow.engine.codec.Effort;
 import io.tallow.engine.codec.IntegerEncoder;
@@ -59,8 +60,12 @@ final class FieldBlockWriter {
     nextChunk = 0;
   }
 
-  /** Adds the samples that belong to a range of rows, and returns their size in bytes. */
-  int add(int chunk, Samples rows, int firstRow, int endRow, Samples samples) {
+  /**
+   * Adds the samples that belong to a range of rows, and returns their size in bytes.
+   *
+   * @param form that of the samples, if they are {@link Digits}
+   */
+  int add(int chunk, Samples rows, int firstRow, int endRow, Samples samples, int form) {
     int from = samples.firstAtOrAfter(rows.times[firstRow]);
     int to = samples.firstAfter(rows.times[endRow - 1]);
     if (from == to) {
@@ -75,12 +80,18 @@ final class FieldBlockWriter {
       encoders.integers.encodeSized(encoders.rowNumbers, 0, to - from, entry);
     }
     switch (kind) {
-      case DOUBLE -> encoders.doubles.encode(samples.numbers, from, to, entry);
+      case DOUBLE -> {
+        if (form == Digits.NONE) {
+          encoders.doubles.encode(samples.numbers, from, to, entry);
+        } else {
+          encoders.doubles.encodeDigits(form, samples.numbers, from, to, entry);
+        }
+      }
       case INTEGER -> encoders.integers.encode(samples.numbers, from, to, entry);
       case TEXT -> textBytes += TextCodec.encode(samples.texts, from, to, encoders.integers, entry);
     }
     if (kind != FieldKind.TEXT) {
-      widenBounds(samples.numbers, from, to);
+      widenBounds(samples.numbers, from, to, form);
     }
     boolean skips = chunk > nextChunk;
     block.putUnsigned(
@@ -94,8 +105,8 @@ final class FieldBlockWriter {
   }
 
   /** Doubles are compared as integers that have their order, which needs no branch. */
-  private void widenBounds(long[] numbers, int from, int to) {
-    long flipped = kind == FieldKind.DOUBLE ? Long.MAX_VALUE : 0;
+  private void widenBounds(long[] numbers, int from, int to, int form) {
+    long flipped = kind == FieldKind.DOUBLE && form == Digits.NONE ? Long.MAX_VALUE : 0;
     long low = Long.MAX_VALUE;
     long high = Long.MIN_VALUE;
     for (int i = from; i < to; i++) {
@@ -103,12 +114,17 @@ final class FieldBlockWriter {
       low = Math.min(low, rank);
       high = Math.max(high, rank);
     }
-    for (long rank : new long[] {low, high}) {
-      double value =
-          flipped == 0 ? (double) rank : Double.longBitsToDouble(rank ^ (rank >> 63 & flipped));
-      least = Math.min(least, value);
-      greatest = Math.max(greatest, value);
-    }
+    widenBounds(low, flipped, form);
+    widenBounds(high, flipped, form);
+  }
+
+  private void widenBounds(long rank, long flipped, int form) {
+    double value =
+        form != Digits.NONE
+            ? Digits.valueOf(form, rank)
+            : flipped == 0 ? (double) rank : Double.longBitsToDouble(rank ^ (rank >> 63 & flipped));
+    least = Math.min(least, value);
+    greatest = Math.max(greatest, value);
   }
 
   /** A slow signal comes every so many rows, so the last stride is tried before a search. */

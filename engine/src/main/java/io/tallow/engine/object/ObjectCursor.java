@@ -1,5 +1,6 @@
 package io.tallow.engine.object;
 
+import io.tallow.engine.codec.Digits;
 import io.tallow.engine.series.RowTally;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
@@ -140,6 +141,25 @@ final class ObjectCursor extends SeriesSource {
         readRows(field, chunks.firstRowAtOrAfter(minTime), chunks.firstRowAfter(maxTime), into);
       }
     }
+  }
+
+  @Override
+  public int readDigits(int field, long minTime, long maxTime, Samples into) {
+    openChunks();
+    int start = into.size;
+    int form = Digits.EMPTY;
+    for (int chunk = chunks.firstReaching(minTime);
+        chunk < chunks.count() && chunks.minTime(chunk) <= maxTime && form != Digits.NONE;
+        chunk++) {
+      if (choose(field, chunk)) {
+        int older = into.size;
+        int newerForm =
+            fieldBlocks[field].readDigits(
+                chunks, chunks.firstRowAtOrAfter(minTime), chunks.firstRowAfter(maxTime), into);
+        form = Digits.join(form, newerForm, into.numbers, start, older, into.size);
+      }
+    }
+    return form;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tallow.engine.object;
 
+import io.tallow.engine.codec.Digits;
 import io.tallow.engine.codec.Effort;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.SeriesMerger;
@@ -37,7 +38,11 @@ public final class RunWriter {
   private static final int STRIPE_ROWS = 64 << 10;
   private static final int STRIPE_BYTES = 4 << 20;
 
+  /** A field whose values were no {@link Digits} is read as doubles for so many windows. */
+  private static final byte WINDOWS_AS_DOUBLES = 7;
+
   private final int objectBytes;
+  private final Effort effort;
   private final FieldBlockWriter.Encoders encoders;
   private final Samples numbers = new Samples(Samples.Holds.NUMBERS);
   private final Samples texts = new Samples(Samples.Holds.TEXTS);
@@ -48,6 +53,7 @@ public final class RunWriter {
   private final IntSet tagHashes = new IntOpenHashSet();
   private int[] fields = {};
   private FieldBlockWriter[] fieldBlocks = {};
+  private byte[] windowsAsDoubles = {};
   private ObjectBuilder object = new ObjectBuilder();
   private long[] relativeTimes = {};
   private @Nullable Extent stripe;
@@ -71,10 +77,14 @@ public final class RunWriter {
   private int nextField;
   private int nextSample;
 
+  /** The rows in each of the window's chunks. */
+  private int pieceRows;
+
   /** Takes the size at which an object ends. */
   public RunWriter(int objectBytes, Effort effort) {
     encoders = new FieldBlockWriter.Encoders(effort);
     this.objectBytes = objectBytes;
+    this.effort = effort;
   }
 
   /** Takes the fields of the next merger. Others than the last one's begin a new object. */
@@ -83,6 +93,7 @@ public final class RunWriter {
       finish();
       fields = next;
       fieldBlocks = new FieldBlockWriter[fields.length];
+      windowsAsDoubles = new byte[fields.length];
       startBlocks();
     }
   }
@@ -102,14 +113,16 @@ public final class RunWriter {
       return merger.nextSeries() ? 0 : -1;
     }
     Samples rows = merger.rowTimes();
-    int pieceRows = Math.ceilDiv(rows.size, Math.ceilDiv(rows.size, chunkRows(rows)));
+    if (!isInWindow) {
+      pieceRows = Math.ceilDiv(rows.size, Math.ceilDiv(rows.size, chunkRows(rows)));
+    }
     if (nextField < fields.length) {
-      addField(merger, rows, pieceRows);
+      addField(merger, rows);
     }
     isInWindow = nextField < fields.length;
     if (!isInWindow || isFull()) {
       nextField = isInWindow ? nextField : 0;
-      addRowTimes(rows, pieceRows);
+      addRowTimes(rows);
     }
     if (isFull()) {
       endSeries(merger);
@@ -144,7 +157,7 @@ public final class RunWriter {
     }
   }
 
-  private void addRowTimes(Samples rows, int pieceRows) {
+  private void addRowTimes(Samples rows) {
     seriesMinTime = seriesRows == 0 ? rows.times[0] : seriesMinTime;
     seriesMaxTime = rows.times[rows.size - 1];
     seriesRows += rows.size;
@@ -160,11 +173,11 @@ public final class RunWriter {
   }
 
   /** Adds the next field of the window, or as many of its texts as fill the object. */
-  private void addField(SeriesMerger merger, Samples rows, int pieceRows) {
+  private void addField(SeriesMerger merger, Samples rows) {
     int field = nextField++;
     Samples samples = FieldKind.of(fields[field]) == FieldKind.TEXT ? texts : numbers;
     long chargedBefore = Scratch.used();
-    merger.read(field, samples);
+    int form = read(merger, field, samples);
     if (samples.holds == Samples.Holds.TEXTS) {
       keepTextsThatFit();
     }
@@ -172,12 +185,27 @@ public final class RunWriter {
     for (int from = 0; from < rows.size && samples.size > 0; from += pieceRows) {
       int bytes =
           fieldBlocks[field].add(
-              chunk++, rows, from, Math.min(rows.size, from + pieceRows), samples);
+              chunk++, rows, from, Math.min(rows.size, from + pieceRows), samples, form);
       fieldBytes += bytes;
       weight += bytes;
     }
     // The decoded texts are done with, and a turn may read many more.
     Scratch.refund(Scratch.used() - chargedBefore);
+  }
+
+  /** Returns the form of the samples, if they are {@link Digits}. */
+  private int read(SeriesMerger merger, int field, Samples into) {
+    if (windowsAsDoubles[field] > 0) {
+      windowsAsDoubles[field]--;
+    } else if (effort != Effort.THOROUGH && FieldKind.of(fields[field]) == FieldKind.DOUBLE) {
+      int form = merger.readDigits(field, into);
+      if (form != Digits.NONE) {
+        return form;
+      }
+      windowsAsDoubles[field] = WINDOWS_AS_DOUBLES;
+    }
+    merger.read(field, into);
+    return Digits.NONE;
   }
 
   @SuppressWarnings(

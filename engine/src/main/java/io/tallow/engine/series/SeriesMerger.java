@@ -1,5 +1,6 @@
 package io.tallow.engine.series;
 
+import io.tallow.engine.codec.Digits;
 import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.ScanStatistics;
 import java.util.List;
@@ -181,6 +182,10 @@ public final class SeriesMerger {
   private void overlay(SeriesSource source, int field, Samples into) {
     int older = into.size;
     source.read(field, windowStart, windowEnd, into);
+    mergeFrom(older, into);
+  }
+
+  private void mergeFrom(int older, Samples into) {
     if (older > 0 && into.size > older && into.times[older] <= into.times[older - 1]) {
       overlay.merge(into, older);
     }
@@ -198,6 +203,23 @@ public final class SeriesMerger {
     for (int i = 0; i < readingCount; i++) {
       overlay(reading[i], field, into);
     }
+  }
+
+  /** Does the same for a double field as {@link Digits}, and returns their form, if it can. */
+  public int readDigits(int field, Samples into) {
+    into.size = 0;
+    into.reserve(rowTimes.size + rowTimes.size / 8);
+    int form = Digits.EMPTY;
+    for (int i = 0; i < readingCount; i++) {
+      int older = into.size;
+      int newerForm = reading[i].readDigits(field, windowStart, windowEnd, into);
+      form = Digits.join(form, newerForm, into.numbers, 0, older, into.size);
+      if (form == Digits.NONE) {
+        break;
+      }
+      mergeFrom(older, into);
+    }
+    return form;
   }
 
   /** See {@link SeriesSource#takeTextBytes}. */

@@ -1,5 +1,6 @@
 package io.tallow.engine.series;
 
+import io.tallow.engine.codec.Digits;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
 
@@ -35,7 +36,15 @@ public abstract class SeriesSource {
   /** Appends a field's samples between two times, both included, oldest first. */
   public abstract void read(int field, long minTime, long maxTime, Samples into);
 
-  /** Appends only the last of those samples, if there is one. */
+  /**
+   * Appends a double field's samples as {@link Digits}, and returns their form. If that is {@link
+   * Digits#NONE}, it may have appended anything.
+   */
+  public int readDigits(int field, long minTime, long maxTime, Samples into) {
+    return Digits.NONE;
+  }
+
+  /** Appends only the last of a field's samples, if there is one. */
   public abstract void readLast(int field, long minTime, long maxTime, Samples into);
 
   /** Returns a time, no earlier than the given one, before which the series has no further row. */

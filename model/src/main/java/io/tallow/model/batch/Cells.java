@@ -23,24 +23,42 @@ public final class Cells {
     return ((int) mantissa << SCALE_BITS >> SCALE_BITS) == mantissa;
   }
 
-  /** Returns the raw bits of the double in a cell. */
+  /** Tells whether a cell is a mantissa and a number of decimals. */
+  public static boolean isPlain(int cell) {
+    return (cell & IN_TAIL) != IN_TAIL;
+  }
+
+  public static int decimals(int plainCell) {
+    return plainCell & IN_TAIL;
+  }
+
+  public static boolean isInTail(int cell) {
+    return (cell & IN_TAIL) == IN_TAIL;
+  }
+
+  /** Returns where the value of such a cell begins, counted from the start of the tail. */
+  public static int tailOffset(int cell) {
+    return cell >>> SCALE_BITS;
+  }
+
+  /** Returns the integer that a cell holds itself, or its double's digits. */
+  public static int mantissa(int cell) {
+    return cell >> SCALE_BITS;
+  }
+
+  /** Returns the raw bits of the double that a cell holds itself. */
+  public static long doubleBits(int cell) {
+    return Double.doubleToRawLongBits(mantissa(cell) / POWERS_OF_TEN[cell & IN_TAIL]);
+  }
+
+  /** Returns the raw bits of the double in a cell or its tail. */
   public static long doubleBits(byte[] row, int cellOffset, int tailOffset) {
     int cell = Bytes.getInt(row, cellOffset);
-    int scale = cell & IN_TAIL;
-    return scale == IN_TAIL
-        ? Bytes.getLong(row, tailOffset + (cell >>> SCALE_BITS))
-        : Double.doubleToRawLongBits((cell >> SCALE_BITS) / POWERS_OF_TEN[scale]);
+    return isInTail(cell) ? Bytes.getLong(row, tailOffset + tailOffset(cell)) : doubleBits(cell);
   }
 
   public static long integer(byte[] row, int cellOffset, int tailOffset) {
     int cell = Bytes.getInt(row, cellOffset);
-    return (cell & IN_TAIL) == IN_TAIL
-        ? Bytes.getLong(row, tailOffset + (cell >>> SCALE_BITS))
-        : cell >> SCALE_BITS;
-  }
-
-  /** Returns where a text's bytes start. Their length is the int just before them. */
-  public static int textOffset(byte[] row, int cellOffset, int tailOffset) {
-    return tailOffset + (Bytes.getInt(row, cellOffset) >>> SCALE_BITS) + Integer.BYTES;
+    return isInTail(cell) ? Bytes.getLong(row, tailOffset + tailOffset(cell)) : mantissa(cell);
   }
 }

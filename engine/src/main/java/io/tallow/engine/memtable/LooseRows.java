@@ -8,8 +8,8 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 
-/** The addresses of one series' rows, by time and among equal times by arrival. */
-final class SeriesRows {
+/** The addresses of one series' loose rows, by time and among equal times by arrival. */
+final class LooseRows {
   private static final int INSERTION_MOVES_PER_ROW = 128;
 
   /** A longer series is collected in stretches of time, each by a walk over its rows. */
@@ -24,17 +24,11 @@ final class SeriesRows {
   private final MemtableView view;
   private final LongConsumer charge;
   private long wholeThrough;
-  private boolean uniform;
   private boolean leftOutOlder;
 
-  SeriesRows(MemtableView view, LongConsumer charge) {
+  LooseRows(MemtableView view, LongConsumer charge) {
     this.charge = charge;
     this.view = view;
-  }
-
-  /** Tells whether all rows have one shape, in which case no two have the same time. */
-  boolean isUniform() {
-    return uniform;
   }
 
   /** Tells whether collecting from an earlier time could find more. */
@@ -55,34 +49,26 @@ final class SeriesRows {
     return first;
   }
 
-  int firstAfter(long time) {
-    return time == Long.MAX_VALUE ? times.size : firstAtOrAfter(time + 1);
-  }
-
   void collect(int series, long minTime, long maxTime) {
     int count = 0;
-    int firstShape = 0;
     boolean inOrder = true;
-    uniform = true;
     leftOutOlder = false;
     wholeThrough = Long.MAX_VALUE;
-    for (int address = view.head(series); address != RowArena.NONE; ) {
+    for (int address = view.looseHead(series); address != Arena.NONE; ) {
       byte[] page = view.page(address);
-      int row = RowArena.offset(address);
-      long time = RowArena.time(page, row);
+      int row = Arena.offset(address);
+      long time = LooseRow.time(page, row);
       if (count == addresses.length) {
         count = makeRoom(count);
       }
       if (time >= minTime && time <= Math.min(maxTime, wholeThrough)) {
-        firstShape = count == 0 ? RowArena.shape(page, row) : firstShape;
-        uniform &= RowArena.shape(page, row) == firstShape;
         inOrder &= count == 0 || time < times.times[count - 1];
         times.times[count] = time;
         addresses[count++] = address;
       }
       leftOutOlder |= time <= minTime;
-      boolean restIsOlder = time <= minTime && RowArena.isLatest(page, row);
-      address = restIsOlder ? RowArena.NONE : RowArena.previous(page, row);
+      boolean restIsOlder = time <= minTime && LooseRow.has(LooseRow.LATEST, page, row);
+      address = restIsOlder ? Arena.NONE : Arena.previous(page, row);
     }
     times.size = count;
     for (int i = 0; i < count / 2; i++) {
@@ -90,9 +76,6 @@ final class SeriesRows {
     }
     if (!inOrder) {
       sort(times.times, count);
-    }
-    if (!inOrder && uniform) {
-      dropReplaced(times.times, count);
     }
   }
 
@@ -129,7 +112,7 @@ final class SeriesRows {
   }
 
   private int shapeOf(int index) {
-    return RowArena.shape(view.page(addresses[index]), RowArena.offset(addresses[index]));
+    return LooseRow.shape(view.page(addresses[index]), Arena.offset(addresses[index]));
   }
 
   /** Rows are nearly in order, unless they come from a shuffled backfill. */
@@ -159,17 +142,6 @@ final class SeriesRows {
     time[place] = lateTime;
     addresses[place] = lateAddress;
     return late - place;
-  }
-
-  /** A row replaces an earlier one of its time and shape whole. */
-  private void dropReplaced(long[] time, int count) {
-    int last = 0;
-    for (int i = 1; i < count; i++) {
-      last += time[i] != time[last] ? 1 : 0;
-      time[last] = time[i];
-      addresses[last] = addresses[i];
-    }
-    times.size = last + 1;
   }
 
   private int compare(int one, int other) {

@@ -4,17 +4,15 @@ import io.tallow.model.bytes.Bytes;
 import java.util.Arrays;
 
 /**
- * Append-only pages of rows. One thread writes, and others read rows whose address reached them.
+ * Append-only pages of {@link LooseRow}s and {@link Block}s. One thread writes, and others read
+ * what lies at an address that has reached them.
  *
- * <p>A row is the address of its series' previous row, its shape, its time and its cells. Addresses
- * grow with each row, so one address tells a snapshot's rows from later ones.
+ * <p>Addresses only grow, so one address tells a snapshot's rows from later ones. Each row and each
+ * block begins with the address of the one before it in its series' chain.
  */
-final class RowArena {
+final class Arena {
   static final int NONE = 0;
-  static final int CELLS = 16;
 
-  private static final int SHAPE = 4;
-  private static final int TIME = 8;
   private static final int ALIGNMENT_BITS = 2;
   private static final int OFFSET_BITS = 14;
   private static final int PAGE_BYTES = 1 << (OFFSET_BITS + ALIGNMENT_BITS);
@@ -30,31 +28,30 @@ final class RowArena {
   private int lastPage;
   private byte[] page = {};
   private int used;
+  private int lastAddress;
   private long heapBytes;
 
-  RowArena(PagePool pool) {
+  Arena(PagePool pool) {
     this.pool = pool;
   }
 
-  /**
-   * Stores a row and returns its address.
-   *
-   * @param isLatest whether its time is after that of every earlier row of its series
-   */
-  int append(
-      int previous, int shape, boolean isLatest, long time, byte[] cells, int from, int length) {
-    int size = (CELLS + length + 3) & ~3;
+  /** Returns the address of room with any contents, in what is then the last page. */
+  int allocate(int bytes) {
+    int size = (bytes + 3) & ~3;
     if (size > page.length - used) {
       addPage(size);
     }
-    byte[] target = page;
-    int offset = used;
-    Bytes.putInt(target, offset, previous);
-    Bytes.putInt(target, offset + SHAPE, shape << 1 | (isLatest ? 1 : 0));
-    Bytes.putLong(target, offset + TIME, time);
-    System.arraycopy(cells, from, target, offset + CELLS, length);
-    used = offset + size;
-    return lastPage << OFFSET_BITS | offset >> ALIGNMENT_BITS;
+    lastAddress = lastPage << OFFSET_BITS | used >> ALIGNMENT_BITS;
+    used += size;
+    return lastAddress;
+  }
+
+  byte[] lastPage() {
+    return page;
+  }
+
+  int lastAddress() {
+    return lastAddress;
   }
 
   private void addPage(int rowBytes) {
@@ -105,17 +102,5 @@ final class RowArena {
 
   static int previous(byte[] page, int offset) {
     return Bytes.getInt(page, offset);
-  }
-
-  static int shape(byte[] page, int offset) {
-    return Bytes.getInt(page, offset + SHAPE) >>> 1;
-  }
-
-  static boolean isLatest(byte[] page, int offset) {
-    return (page[offset + SHAPE] & 1) != 0;
-  }
-
-  static long time(byte[] page, int offset) {
-    return Bytes.getLong(page, offset + TIME);
   }
 }

@@ -1,41 +1,45 @@
 package io.tallow.engine.memtable;
 
-import io.tallow.model.batch.Cells;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.bytes.Bytes;
-import java.util.Arrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
 /**
- * Room in an {@link Arena} for a few rows of one series and shape, in ascending time, as columns.
+ * Room in an {@link Arena} for some rows of one series and shape, in ascending time.
  *
- * <p>A header is followed by the column of times, that of marks, and one column for each 4-byte
- * word of a row: first its cells, and then its tail. So a field's cells lie side by side, and so do
- * the halves of its values that needed a tail.
+ * <p>A header is followed by the column of times, and then by slots of one width, each with a row's
+ * mark and its cells as they came. So a field's cells lie at even steps. A column for each field
+ * would make a write touch a cache line for each value: see journal/blocks-in-the-memtable.md.
  *
  * <p>A row's mark is the arena's last address when the row was written. It tells a view's rows from
- * later ones without a lock: a reader that races with a write sees either that mark or {@link
- * #UNWRITTEN}, and both are past its own.
+ * later ones, and says which of two rows came first.
  */
 final class Block {
   static final int FEWEST_ROWS = 4;
-  static final int MOST_ROWS = 64;
+  static final int MOST_ROWS = 120;
 
   /** Larger blocks would leave too much of their pages unused. */
-  private static final int MOST_BYTES = 16 << 10;
+  private static final int MOST_BYTES = 8 << 10;
 
-  private static final int UNWRITTEN = Integer.MAX_VALUE;
+  private static final VarHandle BYTES = MethodHandles.arrayElementVarHandle(byte[].class);
   private static final int SHAPE = 4;
   private static final int LATEST_BEFORE = 8;
   private static final int CAPACITY = 16;
   private static final int COUNT = 17;
   private static final int TIMES = 20;
-  private static final int TIME_AND_MARK = Long.BYTES + Integer.BYTES;
+  private static final int MARK_BYTES = Integer.BYTES;
 
   private Block() {}
 
-  /** Returns how many rows of so many words a block can have. It may be too few for one. */
-  static int mostRowsOf(int words) {
-    return Math.min(MOST_ROWS, (MOST_BYTES - TIMES) / (TIME_AND_MARK + words * Cells.BYTES));
+  /** Returns the width of the slot that a batch's current row needs. */
+  static int widthOf(RowBatchReader row) {
+    return MARK_BYTES + row.cellsLength();
+  }
+
+  /** Returns how many slots of a width a block can have. It may be too few for one. */
+  static int mostRowsOf(int width) {
+    return Math.min(MOST_ROWS, (MOST_BYTES - TIMES) / (Long.BYTES + width));
   }
 
   /**
@@ -44,56 +48,25 @@ final class Block {
    * @param latestBefore the latest time in the series' earlier blocks
    */
   static int create(
-      Arena arena, int previous, int shape, long latestBefore, int capacity, int words) {
-    int address = arena.allocate(TIMES + capacity * (TIME_AND_MARK + words * Cells.BYTES));
+      Arena arena, int previous, int shape, long latestBefore, int capacity, int width) {
+    int address = arena.allocate(TIMES + capacity * (Long.BYTES + width));
     byte[] page = arena.lastPage();
     int block = Arena.offset(address);
     Bytes.putInt(page, block, previous);
     Bytes.putInt(page, block + SHAPE, shape);
     Bytes.putLong(page, block + LATEST_BEFORE, latestBefore);
-    Bytes.putInt(page, block + CAPACITY, words << Short.SIZE | capacity);
-    for (int row = 0; row < capacity; row++) {
-      Bytes.putInt(page, marks(block, capacity) + row * Integer.BYTES, UNWRITTEN);
-    }
+    Bytes.putInt(page, block + CAPACITY, width << Short.SIZE | capacity);
     return address;
   }
 
   /** Adds a batch's current row, for which there must be room. */
   static void append(byte[] page, int block, int mark, byte[] batch, RowBatchReader row) {
-    int capacity = capacity(page, block);
     int count = count(page, block);
+    int cells = cells(page, block, count);
     Bytes.putLong(page, block + TIMES + count * Long.BYTES, row.time());
-    Bytes.putInt(page, marks(block, capacity) + count * Integer.BYTES, mark);
-    int stride = capacity * Cells.BYTES;
-    int target = cells(page, block, count);
-    int from = row.cellsOffset();
-    int end = from + row.cellsLength();
-    for (; from + Cells.BYTES <= end; from += Cells.BYTES, target += stride) {
-      Bytes.putInt(page, target, Bytes.getInt(batch, from));
-    }
-    if (from < end) {
-      System.arraycopy(batch, from, page, target, end - from);
-    }
-    page[block + COUNT] = (byte) (count + 1);
-  }
-
-  /** Tells whether one of its rows has just the cells of a batch's current row, of its shape. */
-  static boolean holds(byte[] page, int block, int index, byte[] batch, RowBatchReader row) {
-    int length = row.cellsLength();
-    if (length > words(page, block) * Cells.BYTES) {
-      return false;
-    }
-    byte[] own = gather(page, cells(page, block, index), stride(page, block), 0, length);
-    return Arrays.equals(own, 0, length, batch, row.cellsOffset(), row.cellsOffset() + length);
-  }
-
-  /** Returns a copy of part of a row, whose words begin at an offset and lie a stride apart. */
-  static byte[] gather(byte[] page, int cells, int stride, int from, int length) {
-    byte[] bytes = new byte[length];
-    for (int i = 0; i < length; i++) {
-      bytes[i] = page[cells + ((from + i) >> 2) * stride + ((from + i) & 3)];
-    }
-    return bytes;
+    Bytes.putInt(page, cells - MARK_BYTES, mark);
+    System.arraycopy(batch, row.cellsOffset(), page, cells, row.cellsLength());
+    BYTES.setRelease(page, block + COUNT, (byte) (count + 1));
   }
 
   static int shape(byte[] page, int block) {
@@ -108,32 +81,28 @@ final class Block {
     return page[block + CAPACITY];
   }
 
-  /** Only the writer may rely on it. Readers use {@link #countThrough}. */
+  /** Readers may rely on it only if they have seen a later block of the series. */
   static int count(byte[] page, int block) {
     return page[block + COUNT];
   }
 
-  /** Returns how many of its rows a view with this mark has. */
+  /** Returns how many rows a view with this mark has in one of its blocks. */
   static int countThrough(int mark, byte[] page, int block) {
-    int count = count(page, block);
+    int count = (byte) BYTES.getAcquire(page, block + COUNT);
     while (mark(page, block, count - 1) > mark) {
       count--;
     }
     return count;
   }
 
-  static int words(byte[] page, int block) {
+  static int width(byte[] page, int block) {
     return Bytes.getInt(page, block + CAPACITY) >>> Short.SIZE;
   }
 
-  /** Returns the distance between two words of one row. */
-  static int stride(byte[] page, int block) {
-    return capacity(page, block) * Cells.BYTES;
-  }
-
-  /** Returns the offset of a row's first word. */
+  /** Returns the offset of a row's first cell. */
   static int cells(byte[] page, int block, int row) {
-    return block + TIMES + capacity(page, block) * TIME_AND_MARK + row * Cells.BYTES;
+    int slots = block + TIMES + capacity(page, block) * Long.BYTES;
+    return slots + row * width(page, block) + MARK_BYTES;
   }
 
   static long time(byte[] page, int block, int row) {
@@ -141,19 +110,15 @@ final class Block {
   }
 
   static int mark(byte[] page, int block, int row) {
-    return Bytes.getInt(page, marks(block, capacity(page, block)) + row * Integer.BYTES);
+    return Bytes.getInt(page, cells(page, block, row) - MARK_BYTES);
   }
 
   /** Returns the last of its first so many rows that is not after a time, or -1. */
   static int lastRowThrough(long time, byte[] page, int block, int count) {
-    int row = count - 1;
+    int row = time < time(page, block, 0) ? -1 : count - 1;
     while (row >= 0 && time(page, block, row) > time) {
       row--;
     }
     return row;
-  }
-
-  private static int marks(int block, int capacity) {
-    return block + TIMES + capacity * Long.BYTES;
   }
 }

@@ -9,7 +9,7 @@ import java.util.function.LongConsumer;
  */
 final class Blocks {
   private static final int FEWEST_CHARGED = 256;
-  private static final int MOST_WARMED = 256;
+  private static final int MOST_WARMED = 64;
   private static final long BYTES_PER_BLOCK = 2 * Long.BYTES + 4 * Integer.BYTES;
 
   private final MemtableView view;
@@ -60,7 +60,7 @@ final class Blocks {
       address = restIsOlder ? Arena.NONE : address;
     }
     for (int each = Math.max(0, size - MOST_WARMED); each < size; each++) {
-      warmer.warmColumns(view.page(addresses[each]), Arena.offset(addresses[each]), counts[each]);
+      warmer.warmRows(view.page(addresses[each]), Arena.offset(addresses[each]), counts[each]);
     }
     for (int each = 0; each < size; each++) {
       lastTimes[each] =

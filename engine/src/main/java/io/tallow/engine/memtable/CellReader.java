@@ -21,8 +21,8 @@ final class CellReader {
   private final @Nullable Layout[] layouts;
   private final TextReader texts = new TextReader();
 
-  /** A shape's selected fields, ascending, which word of a row each is, and its tail's first. */
-  record Layout(int[] fields, int[] words, int tail) {}
+  /** A shape's selected fields, ascending, and where their cells and its tail are in a row. */
+  record Layout(int[] fields, int[] cells, int tail) {}
 
   CellReader(MemtableView view, int[] fields) {
     this.view = view;
@@ -32,12 +32,12 @@ final class CellReader {
     layouts = new Layout[view.shapes.size()];
   }
 
-  /** Returns which word of a shape's rows is a field's cell, or {@link #ABSENT}. */
+  /** Returns where a shape's rows have a field's cell, or {@link #ABSENT}. */
   int find(int shape, int field) {
     Layout layout = layout(shape);
     int found =
         layout.fields.length == fields.length ? field : Arrays.binarySearch(layout.fields, field);
-    return found < 0 ? ABSENT : layout.words[found];
+    return found < 0 ? ABSENT : layout.cells[found];
   }
 
   /** Appends one field of a range of rows. */
@@ -55,26 +55,26 @@ final class CellReader {
     int start = into.size;
     into.reserve(start + to - from);
     int shape = ABSENT;
-    int word = ABSENT;
+    int cell = ABSENT;
     int tail = 0;
     int end = start;
     for (int run = runs.runOf(from), row = from; row < to; row = runs.starts[++run]) {
       if (runs.shapes[run] != shape) {
         shape = runs.shapes[run];
-        word = find(shape, field);
+        cell = find(shape, field);
         tail = layout(shape).tail;
       }
-      if (word != ABSENT) {
+      if (cell != ABSENT) {
         int count = Math.min(to, runs.starts[run + 1]) - row;
         if (!runs.isUniform()) {
           end = putTimes(runs, row, count, into, start, end);
         }
-        int cells = runs.cells[run] + (row - runs.starts[run]) * Cells.BYTES;
+        int first = runs.cells[run] + (row - runs.starts[run]) * runs.strides[run];
         byte[] page = view.page(runs.addresses[run]);
         if (kind == null) {
-          copyCells(page, cells + word * runs.strides[run], count, into.numbers, end);
+          copyCells(page, first + cell, runs.strides[run], count, into.numbers, end);
         } else {
-          decode(kind, page, cells, runs.strides[run], word, tail, count, into, end);
+          decode(kind, page, first, runs.strides[run], cell, tail, count, into, end);
         }
         end += count;
       }
@@ -90,7 +90,7 @@ final class CellReader {
     for (int run = runs.runOf(from), row = from; row < to; row = runs.starts[++run]) {
       Layout layout = layout(runs.shapes[run]);
       int count = Math.min(to, runs.starts[run + 1]) - row;
-      int cells = runs.cells[run] + (row - runs.starts[run]) * Cells.BYTES;
+      int first = runs.cells[run] + (row - runs.starts[run]) * runs.strides[run];
       byte[] page = view.page(runs.addresses[run]);
       for (int i = 0; i < layout.fields.length; i++) {
         FieldKind kind = kinds[layout.fields[i]];
@@ -101,9 +101,9 @@ final class CellReader {
           decode(
               kind,
               page,
-              cells,
+              first,
               runs.strides[run],
-              layout.words[i],
+              layout.cells[i],
               layout.tail,
               count,
               column,
@@ -130,68 +130,40 @@ final class CellReader {
   }
 
   /** Appends one field that a row has. */
-  void readOne(byte[] page, int cells, int stride, int shape, long time, int field, Samples into) {
-    int word = find(shape, field);
-    decode(
-        kinds[field], page, cells, stride, word, layout(shape).tail, 1, into, into.placeFor(time));
+  void readOne(byte[] page, int first, int shape, long time, int field, Samples into) {
+    int cell = find(shape, field);
+    decode(kinds[field], page, first, 0, cell, layout(shape).tail, 1, into, into.placeFor(time));
   }
 
-  private static void copyCells(byte[] page, int column, int count, long[] into, int at) {
-    for (int i = 0; i < count; i++) {
-      into[at + i] = Bytes.getInt(page, column + i * Cells.BYTES);
+  private static void copyCells(
+      byte[] page, int first, int stride, int count, long[] into, int at) {
+    for (int i = 0, cell = first; i < count; i++, cell += stride) {
+      into[at + i] = Bytes.getInt(page, cell);
     }
   }
 
-  /** Decodes one word of so many neighbouring rows, whose first begins at {@code cells}. */
+  /** Decodes one cell of so many rows, which begin at {@code first} and lie a stride apart. */
   private void decode(
       FieldKind kind,
       byte[] page,
-      int cells,
+      int first,
       int stride,
-      int word,
+      int cell,
       int tail,
       int count,
       Samples into,
       int at) {
-    int column = cells + word * stride;
-    int tails = cells + tail * stride;
     long[] numbers = into.numbers;
-    if (kind == FieldKind.TEXT) {
-      for (int i = 0; i < count; i++) {
-        int cell = Bytes.getInt(page, column + i * Cells.BYTES);
-        into.texts[at + i] = text(page, tails + i * Cells.BYTES, stride, Cells.tailOffset(cell));
+    for (int i = at, row = first; i < at + count; i++, row += stride) {
+      if (kind == FieldKind.DOUBLE) {
+        numbers[i] = Cells.doubleBits(page, row + cell, row + tail);
+      } else if (kind == FieldKind.INTEGER) {
+        numbers[i] = Cells.integer(page, row + cell, row + tail);
+      } else {
+        int start = Cells.textOffset(page, row + cell, row + tail);
+        into.texts[i] = texts.read(page, start, Bytes.getInt(page, start - Integer.BYTES));
       }
-      return;
     }
-    boolean isDouble = kind == FieldKind.DOUBLE;
-    for (int i = 0; i < count; i++) {
-      int cell = Bytes.getInt(page, column + i * Cells.BYTES);
-      numbers[at + i] =
-          Cells.isInTail(cell)
-              ? longAt(page, tails + i * Cells.BYTES, stride, Cells.tailOffset(cell))
-              : isDouble ? Cells.doubleBits(cell) : Cells.mantissa(cell);
-    }
-  }
-
-  private String text(byte[] page, int tail, int stride, int offset) {
-    int length = intAt(page, tail, stride, offset);
-    int start = offset + Integer.BYTES;
-    return stride == Cells.BYTES
-        ? texts.read(page, tail + start, length)
-        : texts.read(Block.gather(page, tail, stride, start, length), 0, length);
-  }
-
-  private static long longAt(byte[] page, int tail, int stride, int offset) {
-    long low = Integer.toUnsignedLong(intAt(page, tail, stride, offset));
-    return low | (long) intAt(page, tail, stride, offset + Integer.BYTES) << Integer.SIZE;
-  }
-
-  /** What follows a text in a tail may straddle two words. */
-  private static int intAt(byte[] page, int tail, int stride, int offset) {
-    int first = tail + (offset >> 2) * stride;
-    int shift = (offset & 3) * Byte.SIZE;
-    int low = Bytes.getInt(page, first);
-    return shift == 0 ? low : low >>> shift | Bytes.getInt(page, first + stride) << -shift;
   }
 
   Layout layout(int shape) {
@@ -204,16 +176,16 @@ final class CellReader {
   }
 
   private Layout layoutOf(int[] shapeFields) {
-    NavigableMap<Integer, Integer> wordOfField = new TreeMap<>();
+    NavigableMap<Integer, Integer> cellOfField = new TreeMap<>();
     for (int i = 0; i < shapeFields.length; i++) {
       int field = Arrays.binarySearch(fields, shapeFields[i]);
       if (field >= 0) {
-        wordOfField.put(field, i);
+        cellOfField.put(field, i * Cells.BYTES);
       }
     }
     return new Layout(
-        new IntArrayList(wordOfField.keySet()).toIntArray(),
-        new IntArrayList(wordOfField.values()).toIntArray(),
-        shapeFields.length);
+        new IntArrayList(cellOfField.keySet()).toIntArray(),
+        new IntArrayList(cellOfField.values()).toIntArray(),
+        shapeFields.length * Cells.BYTES);
   }
 }

@@ -14,7 +14,6 @@ final class ChainWarmer {
 
   private static final int CACHE_LINE = 64;
   private static final int MOST_BYTES_A_ROW = 512;
-  private static final int MOST_COLUMNS = 32;
   private static final int FIELDS_FOR_WHOLE_ROWS = 5;
 
   private final MemtableView view;
@@ -96,7 +95,7 @@ final class ChainWarmer {
   }
 
   /** Touches the times and the selected cells of a block that is about to be read. */
-  void warmColumns(byte[] page, int block, int count) {
+  void warmRows(byte[] page, int block, int count) {
     loaded += touch(page, block, 0, count - 1);
   }
 
@@ -105,12 +104,15 @@ final class ChainWarmer {
     for (int row = lastRow; row >= firstRow; row -= CACHE_LINE / Long.BYTES) {
       sum += (int) Block.time(page, block, row);
     }
-    int[] words = reader.layout(Block.shape(page, block)).words();
-    int stride = Block.stride(page, block);
-    int firstCell = Block.cells(page, block, firstRow);
-    int lastCell = Block.cells(page, block, lastRow);
-    for (int column = 0; column < Math.min(words.length, MOST_COLUMNS); column++) {
-      sum += page[firstCell + words[column] * stride] + page[lastCell + words[column] * stride];
+    int[] cells = reader.layout(Block.shape(page, block)).cells();
+    int width = Block.width(page, block);
+    // Many fields fill every line. A few are mostly neighbours.
+    boolean isWhole = cells.length >= FIELDS_FOR_WHOLE_ROWS;
+    int step = isWhole ? CACHE_LINE : Math.max(CACHE_LINE, width);
+    int first = Block.cells(page, block, firstRow) + (isWhole || cells.length == 0 ? 0 : cells[0]);
+    int end = Block.cells(page, block, lastRow) + width - Integer.BYTES;
+    for (int at = first; cells.length > 0 && at < end; at += step) {
+      sum += page[at];
     }
     return sum;
   }

@@ -4,7 +4,6 @@ import static io.tallow.engine.memtable.Arena.NONE;
 import static io.tallow.engine.series.UnflushedRows.ORDINARY_ROW_BYTES;
 
 import io.tallow.engine.memtable.Memtable.Match;
-import io.tallow.model.batch.Cells;
 import io.tallow.model.batch.RowBatchReader;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.invoke.MethodHandles;
@@ -14,11 +13,12 @@ import java.util.Arrays;
 /**
  * Puts each row in one of its series' two chains. A row that continues the series' newest {@link
  * Block}, with its shape and a later time, joins that block or the next. Any other is a {@link
- * LooseRow}: a late or repeated row, a partial one, or one of a series' first two.
+ * LooseRow}: a late or repeated row, a partial one, or one of a series' first.
  *
- * <p>Three rows in step begin a block of four, and each full block is followed by one half as large
- * again. So a block is never larger than the steady rows before it warrant, and series that live
- * for a row or two cost no unused room.
+ * <p>Three rows in step begin a block, and each full block is followed by one half as large again.
+ * So unused room stays in proportion to the rows, and series that live for a row or two have none.
+ * Where a flush finds only a few rows in a series, blocks cost more than they save. After such a
+ * flush, it takes sixteen rows in step.
  */
 final class Chains {
   static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
@@ -31,10 +31,15 @@ final class Chains {
 
   private static final int DEEPEST_BLOCK = 8;
 
-  /** A number takes one word or three, so rows of numbers never narrow a block. */
-  private static final int MOST_WORDS_PER_USED = 3;
+  /** A number takes 4 bytes or 12, so rows of numbers never narrow a block. */
+  private static final int MOST_WIDTH_PER_USED = 3;
+
+  private static final int SHORTEST_STREAK = 2;
 
   private final Arena arena;
+  private final int rowsBefore;
+  private final int knownBefore;
+  private final int streakForBlock;
   private int[] looseHeads = {};
   private int[] blockHeads = {};
   private int[] lastMarks = {};
@@ -57,7 +62,17 @@ final class Chains {
       long[] latestLooseTimes,
       int[] largestRows) {}
 
-  Chains(Arena arena) {
+  /**
+   * Takes what the memtable before this one had.
+   *
+   * @param rowsBefore its mean number of rows in a series, or 0 if there was none
+   * @param knownBefore how many of the series' numbers it has handed on
+   */
+  Chains(Arena arena, int rowsBefore, int knownBefore) {
+    this.rowsBefore = rowsBefore;
+    this.knownBefore = knownBefore;
+    boolean hadFewRows = rowsBefore > 0 && rowsBefore <= LooseRow.LONGEST_STREAK;
+    streakForBlock = hadFewRows ? LooseRow.LONGEST_STREAK : SHORTEST_STREAK;
     this.arena = arena;
   }
 
@@ -77,12 +92,8 @@ final class Chains {
     }
   }
 
-  /**
-   * Adds a batch's current row.
-   *
-   * @param staysLoose for a row with long texts, which are read where they lie
-   */
-  void append(int series, int shape, boolean staysLoose, byte[] batch, RowBatchReader row) {
+  /** Adds a batch's current row. */
+  void append(int series, int shape, byte[] batch, RowBatchReader row) {
     int length = row.cellsLength();
     if (length > ORDINARY_ROW_BYTES) {
       largestRows = IntArrays.grow(largestRows, series + 1);
@@ -92,15 +103,15 @@ final class Chains {
       seriesCount++;
       TIMES.setOpaque(earliestTimes, series, row.time());
     }
-    int words = staysLoose ? Integer.MAX_VALUE : (length + 3) >> 2;
-    if (!continuesBlock(series, shape, words, batch, row)) {
-      appendOther(series, shape, words, batch, row);
+    int width = Block.widthOf(row);
+    if (!continuesBlock(series, shape, width, batch, row)) {
+      appendOther(series, shape, width, batch, row);
     }
     lastMarks[series] = arena.lastAddress();
   }
 
   private boolean continuesBlock(
-      int series, int shape, int words, byte[] batch, RowBatchReader row) {
+      int series, int shape, int width, byte[] batch, RowBatchReader row) {
     int address = blockHeads[series];
     if (address == NONE) {
       return false;
@@ -111,31 +122,31 @@ final class Chains {
     if (Block.shape(page, block) != shape || row.time() <= Block.time(page, block, count - 1)) {
       return false;
     }
-    int room = Block.words(page, block);
+    int room = Block.width(page, block);
     if (count < Block.capacity(page, block)) {
-      if (words > room) {
+      if (width > room) {
         return false;
       }
       if (arena.lastAddress() == markBeforeBatch) {
         // The row's mark must be past that of every view so far.
-        var _ = arena.allocate(Cells.BYTES);
+        var _ = arena.allocate(Integer.BYTES);
       }
       Block.append(page, block, arena.lastAddress(), batch, row);
       return true;
     }
-    int nextWords = words < room / MOST_WORDS_PER_USED ? words : Math.max(words, room);
-    return words <= room + room / 4
-        && startsBlock(series, shape, count + count / 2, nextWords, batch, row);
+    int nextWidth = width < room / MOST_WIDTH_PER_USED ? width : Math.max(width, room);
+    return width <= room + room / 4
+        && startsBlock(series, shape, count + count / 2, nextWidth, batch, row);
   }
 
   private boolean startsBlock(
-      int series, int shape, int rows, int words, byte[] batch, RowBatchReader row) {
-    int capacity = words > Short.MAX_VALUE ? 0 : Math.min(rows, Block.mostRowsOf(words));
+      int series, int shape, int rows, int width, byte[] batch, RowBatchReader row) {
+    int capacity = Math.min(rows, Block.mostRowsOf(width));
     if (capacity < Block.FEWEST_ROWS) {
       return false;
     }
     int previous = blockHeads[series];
-    int address = Block.create(arena, previous, shape, latestThrough(previous), capacity, words);
+    int address = Block.create(arena, previous, shape, latestThrough(previous), capacity, width);
     Block.append(arena.lastPage(), Arena.offset(address), address, batch, row);
     HEADS.setRelease(blockHeads, series, address);
     return true;
@@ -152,28 +163,35 @@ final class Chains {
         Block.latestBefore(page, block), Block.time(page, block, Block.count(page, block) - 1));
   }
 
-  private void appendOther(int series, int shape, int words, byte[] batch, RowBatchReader row) {
+  private void appendOther(int series, int shape, int width, byte[] batch, RowBatchReader row) {
     long time = row.time();
     int previous = looseHeads[series];
-    int flags = 0;
+    int streak = 0;
     if (previous != NONE && previous == lastMarks[series]) {
       byte[] page = Arena.page(arena.pages(), previous);
       int before = Arena.offset(previous);
       if (LooseRow.shape(page, before) == shape && LooseRow.time(page, before) < time) {
-        if (LooseRow.has(LooseRow.FOLLOWS, page, before)
-            && startsBlock(series, shape, Block.FEWEST_ROWS, words, batch, row)) {
-          return;
-        }
-        flags = LooseRow.FOLLOWS;
+        streak = Math.min(LooseRow.streak(page, before) + 1, LooseRow.LONGEST_STREAK);
       }
     }
-    if (previous == NONE || time > latestLooseTimes[series]) {
+    if (streak >= streakForBlock
+        && startsBlock(series, shape, firstRowsOf(series, streak), width, batch, row)) {
+      return;
+    }
+    boolean isLatest = previous == NONE || time > latestLooseTimes[series];
+    if (isLatest) {
       TIMES.setOpaque(latestLooseTimes, series, time);
-      flags |= LooseRow.LATEST;
     } else if (time < earliestTimes[series]) {
       TIMES.setOpaque(earliestTimes, series, time);
     }
-    HEADS.setRelease(looseHeads, series, LooseRow.write(arena, previous, shape, flags, batch, row));
+    int address = LooseRow.write(arena, previous, shape, isLatest, streak, batch, row);
+    HEADS.setRelease(looseHeads, series, address);
+  }
+
+  private int firstRowsOf(int series, int streak) {
+    boolean isAsBefore = series < knownBefore && blockHeads[series] == NONE;
+    return Math.max(
+        Block.FEWEST_ROWS, isAsBefore ? Math.max(streak / 2, rowsBefore / 4) : streak / 2);
   }
 
   /** Looks for a row's time among the last rows of its series. */
@@ -189,12 +207,16 @@ final class Chains {
       } else if (depth == DEEPEST_SEARCH) {
         return Match.OTHER_OR_UNKNOWN;
       }
-      boolean restIsOlder =
-          LooseRow.time(page, offset) < time && LooseRow.has(LooseRow.LATEST, page, offset);
+      boolean restIsOlder = LooseRow.time(page, offset) < time && LooseRow.isLatest(page, offset);
       address = restIsOlder ? NONE : Arena.previous(page, offset);
     }
     Match inBlock = findInBlocks(series, shape, address, batch, row);
-    return inBlock != Match.NONE || address == NONE ? inBlock : match(address, shape, batch, row);
+    if (inBlock != Match.NONE || address == NONE) {
+      return inBlock;
+    }
+    byte[] page = Arena.page(arena.pages(), address);
+    int loose = Arena.offset(address);
+    return match(LooseRow.shape(page, loose) == shape, page, loose + LooseRow.CELLS, batch, row);
   }
 
   /** Passes over a row that was written before the loose one at an address. */
@@ -209,20 +231,19 @@ final class Chains {
         if (Block.mark(page, block, index) < loose) {
           return Match.NONE;
         }
-        return Block.shape(page, block) == shape && Block.holds(page, block, index, batch, row)
-            ? Match.EQUAL
-            : Match.OTHER_OR_UNKNOWN;
+        int cells = Block.cells(page, block, index);
+        return match(Block.shape(page, block) == shape, page, cells, batch, row);
       }
       address = Block.latestBefore(page, block) < time ? NONE : Arena.previous(page, block);
     }
     return address == NONE ? Match.NONE : Match.OTHER_OR_UNKNOWN;
   }
 
-  private Match match(int loose, int shape, byte[] batch, RowBatchReader row) {
-    byte[] page = Arena.page(arena.pages(), loose);
-    int cells = Arena.offset(loose) + LooseRow.CELLS;
+  /** Cells say how long their tail is, so a row of another length differs before either ends. */
+  private static Match match(
+      boolean hasShape, byte[] page, int cells, byte[] batch, RowBatchReader row) {
     boolean isEqual =
-        LooseRow.shape(page, Arena.offset(loose)) == shape
+        hasShape
             && Arrays.equals(
                 page,
                 cells,

@@ -2,7 +2,6 @@ package io.tallow.engine.memtable;
 
 import static io.tallow.engine.series.SeriesSource.ROW_TIMES;
 
-import io.tallow.model.batch.Cells;
 import io.tallow.model.scan.Samples;
 
 /** Finds a series' last row that has a field, from the heads of its chains and without sorting. */
@@ -15,7 +14,6 @@ final class LastRow {
   private long time;
   private int mark;
   private int cells;
-  private int stride;
   private int shape;
 
   LastRow(MemtableView view, CellReader reader) {
@@ -34,7 +32,7 @@ final class LastRow {
     if (address != Arena.NONE && field == ROW_TIMES) {
       into.placeFor(time);
     } else if (address != Arena.NONE) {
-      reader.readOne(view.page(address), cells, stride, shape, time, field, into);
+      reader.readOne(view.page(address), cells, shape, time, field, into);
     }
     return address != Arena.NONE;
   }
@@ -51,7 +49,6 @@ final class LastRow {
           time = Block.time(page, block, row);
           mark = Block.mark(page, block, row);
           cells = Block.cells(page, block, row);
-          stride = Block.stride(page, block);
           shape = Block.shape(page, block);
         }
       }
@@ -69,10 +66,9 @@ final class LastRow {
         time = rowTime;
         mark = each;
         cells = row + LooseRow.CELLS;
-        stride = Cells.BYTES;
         shape = LooseRow.shape(page, row);
       }
-      boolean restIsOlder = rowTime <= time && LooseRow.has(LooseRow.LATEST, page, row);
+      boolean restIsOlder = rowTime <= time && LooseRow.isLatest(page, row);
       each = restIsOlder ? Arena.NONE : Arena.previous(page, row);
     }
   }

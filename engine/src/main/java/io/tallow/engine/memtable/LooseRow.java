@@ -10,26 +10,34 @@ import io.tallow.model.bytes.Bytes;
 final class LooseRow {
   static final int CELLS = 16;
 
-  /** Its time is after that of every earlier loose row of its series. */
-  static final int LATEST = 1;
+  static final int LONGEST_STREAK = 15;
 
-  /** Its series' row before it was loose too, with the same shape and an earlier time. */
-  static final int FOLLOWS = 2;
-
-  private static final int FLAG_BITS = 2;
+  private static final int FLAG_BITS = 5;
   private static final int SHAPE = 4;
   private static final int TIME = 8;
 
   private LooseRow() {}
 
-  /** Stores a batch's current row, and returns its address. */
+  /**
+   * Stores a batch's current row, and returns its address.
+   *
+   * @param isLatest whether its time is after that of every earlier loose row of its series
+   * @param streak how many of its series' rows just before it were loose and in step with it: of
+   *     its shape, and in ascending time
+   */
   static int write(
-      Arena arena, int previous, int shape, int flags, byte[] batch, RowBatchReader row) {
+      Arena arena,
+      int previous,
+      int shape,
+      boolean isLatest,
+      int streak,
+      byte[] batch,
+      RowBatchReader row) {
     int address = arena.allocate(CELLS + row.cellsLength());
     byte[] page = arena.lastPage();
     int offset = Arena.offset(address);
     Bytes.putInt(page, offset, previous);
-    Bytes.putInt(page, offset + SHAPE, shape << FLAG_BITS | flags);
+    Bytes.putInt(page, offset + SHAPE, shape << FLAG_BITS | streak << 1 | (isLatest ? 1 : 0));
     Bytes.putLong(page, offset + TIME, row.time());
     System.arraycopy(batch, row.cellsOffset(), page, offset + CELLS, row.cellsLength());
     return address;
@@ -39,8 +47,12 @@ final class LooseRow {
     return Bytes.getInt(page, offset + SHAPE) >>> FLAG_BITS;
   }
 
-  static boolean has(int flag, byte[] page, int offset) {
-    return (page[offset + SHAPE] & flag) != 0;
+  static boolean isLatest(byte[] page, int offset) {
+    return (page[offset + SHAPE] & 1) != 0;
+  }
+
+  static int streak(byte[] page, int offset) {
+    return page[offset + SHAPE] >> 1 & LONGEST_STREAK;
   }
 
   static long time(byte[] page, int offset) {

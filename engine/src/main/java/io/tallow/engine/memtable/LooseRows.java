@@ -67,7 +67,7 @@ final class LooseRows {
         addresses[count++] = address;
       }
       leftOutOlder |= time <= minTime;
-      boolean restIsOlder = time <= minTime && LooseRow.has(LooseRow.LATEST, page, row);
+      boolean restIsOlder = time <= minTime && LooseRow.isLatest(page, row);
       address = restIsOlder ? Arena.NONE : Arena.previous(page, row);
     }
     times.size = count;

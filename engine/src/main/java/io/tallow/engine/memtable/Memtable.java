@@ -2,12 +2,10 @@ package io.tallow.engine.memtable;
 
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.UnflushedRows;
-import io.tallow.model.batch.FieldKind;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.bytes.ByteInterner;
 import io.tallow.model.expression.Timestamps;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +21,6 @@ public final class Memtable {
   private final SeriesDictionary dictionary;
   private final long inheritedBytes;
   private final ByteInterner shapes;
-  private final BitSet shapesWithTexts = new BitSet();
   private int[] shapeOfBatchShape = new int[4];
   private long rowCount;
   private long minTime = Long.MAX_VALUE;
@@ -45,13 +42,14 @@ public final class Memtable {
 
   /** Takes a seed that keeps writers from choosing tag sets that collide in its hash tables. */
   public Memtable(long seed, PagePool pool) {
-    this(seed, pool, 0, new SeriesDictionary(seed));
+    this(seed, pool, 0, new SeriesDictionary(seed), 0);
   }
 
-  private Memtable(long seed, PagePool pool, int generation, SeriesDictionary dictionary) {
+  private Memtable(
+      long seed, PagePool pool, int generation, SeriesDictionary dictionary, int rowsBefore) {
     this.pool = pool;
     arena = new Arena(pool);
-    chains = new Chains(arena);
+    chains = new Chains(arena, rowsBefore, dictionary.size());
     this.generation = generation;
     this.seed = seed;
     this.dictionary = dictionary;
@@ -64,7 +62,11 @@ public final class Memtable {
     boolean seriesRecur =
         chains.seriesCount() * 2L > dictionary.size() && dictionary.heapBytes() <= mostKeptBytes;
     return new Memtable(
-        seed, pool, generation + 1, seriesRecur ? dictionary : new SeriesDictionary(seed));
+        seed,
+        pool,
+        generation + 1,
+        seriesRecur ? dictionary : new SeriesDictionary(seed),
+        (int) (rowCount / Math.max(1, chains.seriesCount())));
   }
 
   /** Frees its pages for other memtables. Neither it nor any of its views may be used again. */
@@ -86,7 +88,8 @@ public final class Memtable {
     while (rows.next()) {
       if (rows.shape() == batchShapes) {
         shapeOfBatchShape = IntArrays.grow(shapeOfBatchShape, batchShapes + 1);
-        shapeOfBatchShape[batchShapes++] = numberOfShape(batch, rows);
+        shapeOfBatchShape[batchShapes++] =
+            shapes.intern(batch, rows.shapeOffset(), rows.shapeLength());
       }
       series = rows.repeatsTags() ? series : dictionary.numberOf(batch, rows);
       if (listener != null) {
@@ -98,19 +101,6 @@ public final class Memtable {
     return earliest;
   }
 
-  private int numberOfShape(byte[] batch, RowBatchReader row) {
-    int known = shapes.size();
-    int shape = shapes.intern(batch, row.shapeOffset(), row.shapeLength());
-    if (shape == known) {
-      for (int field : RowBatchReader.fieldsOfShape(batch, row.shapeOffset())) {
-        if (FieldKind.of(field) == FieldKind.TEXT) {
-          shapesWithTexts.set(shape);
-        }
-      }
-    }
-    return shape;
-  }
-
   /** Looks for a row's time among the last rows of its series. */
   public Match find(int series, byte[] batch, RowBatchReader row) {
     return chains.find(series, shapeOfBatchShape[row.shape()], batch, row);
@@ -118,11 +108,8 @@ public final class Memtable {
 
   private void append(int series, byte[] batch, RowBatchReader row) {
     long time = row.time();
-    int shape = shapeOfBatchShape[row.shape()];
-    boolean hasLongTexts =
-        row.cellsLength() > UnflushedRows.ORDINARY_ROW_BYTES && shapesWithTexts.get(shape);
     chains.expect(series, dictionary.size());
-    chains.append(series, shape, hasLongTexts, batch, row);
+    chains.append(series, shapeOfBatchShape[row.shape()], batch, row);
     // Most rows share the latest time, and so need no division.
     if (time != maxTime && time > latestTimeWithNanoseconds && time % Timestamps.MICROSECOND != 0) {
       latestTimeWithNanoseconds = time;

@@ -1,6 +1,5 @@
 package io.tallow.engine.memtable;
 
-import io.tallow.model.batch.Cells;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
@@ -12,7 +11,7 @@ import java.util.function.LongConsumer;
  */
 final class Runs {
   /** A longer series is read in several stretches. */
-  private static final int MOST_ROWS = 16 << 10;
+  private static final int MOST_ROWS = 8 << 10;
 
   private static final int FEWEST_CHARGED = 256;
   private static final long BYTES_PER_RUN = 5 * Integer.BYTES;
@@ -25,10 +24,10 @@ final class Runs {
 
   int[] addresses = {};
 
-  /** Where in its page each run's first row has its first word. */
+  /** Where in its page each run's first row has its first cell. */
   int[] cells = {};
 
-  /** The distance between the words of a row. That between rows is always one word. */
+  /** The distance between its rows. */
   int[] strides = {};
 
   int[] shapes = {};
@@ -149,8 +148,7 @@ final class Runs {
 
   private void addLoose(int address, long time) {
     int row = Arena.offset(address);
-    startRun(
-        address, row + LooseRow.CELLS, Cells.BYTES, LooseRow.shape(view.page(address), row), time);
+    startRun(address, row + LooseRow.CELLS, 0, LooseRow.shape(view.page(address), row), time);
     reserveRows(1);
     times.times[times.size++] = time;
   }
@@ -165,7 +163,7 @@ final class Runs {
     startRun(
         address,
         Block.cells(page, block, row),
-        Block.stride(page, block),
+        Block.width(page, block),
         Block.shape(page, block),
         time);
     // The subtraction of one can have wrapped around, if two rows have the least time.

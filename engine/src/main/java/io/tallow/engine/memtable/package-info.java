@@ -1,4 +1,4 @@
-/** Rows that are not flushed yet, in columns where they come in order, and read without locks. */
+/** Rows that are not flushed yet, in blocks where they come in order, and read without locks. */
 @NullMarked
 package io.tallow.engine.memtable;
 

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MemtableModelTest {
   private record Seen(UnflushedRows view, int rows) {}
 
-  private final Memtable memtable = new Memtable(0, dirtyPages());
+  private Memtable memtable = new Memtable(0, dirtyPages());
   private int readAsDigits;
 
   static IntStream seeds() {
@@ -59,6 +59,10 @@ class MemtableModelTest {
   void eachViewHasJustItsOwnRowsAfterLaterWrites(int seed) {
     Random random = new Random(seed);
     RandomRows source = new RandomRows(random);
+    if (seed % 2 == 1) {
+      memtable.apply(RandomRows.encode(source.next(random.nextBoolean() ? 10 : 400)));
+      memtable = memtable.successor(Long.MAX_VALUE);
+    }
     List<Row> rows = new ArrayList<>();
     List<Seen> views = new ArrayList<>();
     while (rows.size() < 1500) {
@@ -184,6 +188,20 @@ class MemtableModelTest {
     memtable.apply(batch);
 
     assertThat(memtable.heapBytes()).isLessThan(3 * (batch.length + 16L * rows.size()));
+  }
+
+  @Test
+  void seriesOfFewRowsLeaveNoRoomUnused() {
+    List<Row> rows = new ArrayList<>();
+    for (int i = 0; i < 80_000; i++) {
+      rows.add(new Row(i % 10_000, i / 10_000, Map.of(FieldKind.DOUBLE.field(2), 1.0)));
+    }
+    memtable.apply(RandomRows.encode(rows));
+    memtable = memtable.successor(Long.MAX_VALUE);
+
+    memtable.apply(RandomRows.encode(rows));
+
+    assertThat(memtable.heapBytes()).isLessThan(25L * rows.size());
   }
 
   private static Set<Integer> seriesOf(SeriesSource cursor) {

@@ -22,6 +22,7 @@ final class RandomRows {
   record Row(int series, long time, Map<Integer, Object> values) {}
 
   private static final int TAG = 1;
+  private static final List<FieldKind> KINDS = List.of(FieldKind.values());
 
   private final Random random;
   private final int[] fields;
@@ -38,7 +39,7 @@ final class RandomRows {
     int kinds = 1 + random.nextInt(3);
     fields =
         IntStream.range(2, 2 + count)
-            .map(id -> FieldKind.values()[random.nextInt(kinds)].field(id))
+            .map(id -> KINDS.get(random.nextInt(kinds)).field(id))
             .toArray();
     styles = random.ints(count, 0, 7).toArray();
     times = new long[1 + random.nextInt(4)];

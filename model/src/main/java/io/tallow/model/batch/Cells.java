@@ -32,12 +32,12 @@ public final class Cells {
     return plainCell & IN_TAIL;
   }
 
-  public static boolean isInTail(int cell) {
+  static boolean isInTail(int cell) {
     return (cell & IN_TAIL) == IN_TAIL;
   }
 
   /** Returns where the value of such a cell begins, counted from the start of the tail. */
-  public static int tailOffset(int cell) {
+  static int tailOffset(int cell) {
     return cell >>> SCALE_BITS;
   }
 
@@ -47,7 +47,7 @@ public final class Cells {
   }
 
   /** Returns the raw bits of the double that a cell holds itself. */
-  public static long doubleBits(int cell) {
+  static long doubleBits(int cell) {
     return Double.doubleToRawLongBits(mantissa(cell) / POWERS_OF_TEN[cell & IN_TAIL]);
   }
 
@@ -60,5 +60,10 @@ public final class Cells {
   public static long integer(byte[] row, int cellOffset, int tailOffset) {
     int cell = Bytes.getInt(row, cellOffset);
     return isInTail(cell) ? Bytes.getLong(row, tailOffset + tailOffset(cell)) : mantissa(cell);
+  }
+
+  /** Returns where a text's bytes start. Their length is the int just before them. */
+  public static int textOffset(byte[] row, int cellOffset, int tailOffset) {
+    return tailOffset + tailOffset(Bytes.getInt(row, cellOffset)) + Integer.BYTES;
   }
 }

@@ -74,7 +74,8 @@ final class Turbines {
   }
 
   static RowBuilder encode(Object[] values) {
-    RowBuilder row = new RowBuilder();
+    // As around an upgrade, only some rows have float cells.
+    RowBuilder row = new RowBuilder(values[TIME.id()] instanceof Long time && time % 64 != 0);
     for (int id = values.length - 1; id > TIME.id(); id--) {
       boolean isTag = TAGS.contains(ALL.get(id));
       switch (values[id]) {

@@ -37,35 +37,47 @@ public final class Digits {
     for (int i = from; i < to; i++) {
       differences |= (int) values[i] ^ first;
     }
-    int form;
-    if (Cells.isPlain(first) && Cells.decimals(differences) == 0) {
-      for (int i = from; i < to; i++) {
-        values[i] = Cells.mantissa((int) values[i]);
-      }
-      form = Cells.decimals(first);
-    } else {
-      form = ofMixedCells(values, from, to);
+    if (!Cells.isPlain(first) || Cells.decimals(differences) != 0) {
+      return ofMixedCells(values, from, to);
     }
-    form = form == NONE ? NONE : withoutTrailingZeros(form, values, from, to);
-    return isOwn(form) ? form : NONE;
+    for (int i = from; i < to; i++) {
+      values[i] = Cells.plainMantissa((int) values[i]);
+    }
+    return ownOrNone(withoutTrailingZeros(Cells.decimals(first), values, from, to));
   }
 
   private static int ofMixedCells(long[] values, int from, int to) {
     int decimals = 0;
+    int route = DoubleForm.DECIMAL;
     for (int i = from; i < to; i++) {
-      if (!Cells.isPlain((int) values[i])) {
+      int cell = (int) values[i];
+      if (Cells.isInTail(cell)) {
         return NONE;
       }
-      decimals = Math.max(decimals, Cells.decimals((int) values[i]));
+      decimals = Math.max(decimals, Cells.decimals(cell));
+      route |= Cells.isPlain(cell) ? 0 : DoubleForm.FLOAT_DECIMAL;
     }
     int longest = 0;
     for (int i = from; i < to; i++) {
       int cell = (int) values[i];
+      // Among floats, one such as 1.5 is plain. So would be a decimal that no float holds.
+      if (route != DoubleForm.DECIMAL
+          && Cells.isPlain(cell)
+          && !DoubleForm.mayGive(route, Cells.doubleBits(cell))) {
+        return NONE;
+      }
       int missing = decimals - Cells.decimals(cell);
       longest += 1 - Bits.isNonZero(missing);
       values[i] = Cells.mantissa(cell) * POWERS_OF_TEN[missing];
     }
-    return longest * VALUES_PER_LONGEST < to - from ? NONE : decimals;
+    int form = withoutTrailingZeros(route | decimals, values, from, to);
+    boolean hasOutliers =
+        DoubleForm.decimals(form) == decimals && longest * VALUES_PER_LONGEST < to - from;
+    return hasOutliers ? NONE : ownOrNone(form);
+  }
+
+  private static int ownOrNone(int form) {
+    return isOwn(form) ? form : NONE;
   }
 
   private static int withoutTrailingZeros(int longForm, long[] digits, int from, int to) {

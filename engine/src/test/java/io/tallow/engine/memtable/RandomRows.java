@@ -123,7 +123,7 @@ final class RandomRows {
   static byte[] encode(List<Row> rows) {
     RowBatchWriter writer = new RowBatchWriter(TAG, 64);
     for (Row each : rows) {
-      RowBuilder row = new RowBuilder();
+      RowBuilder row = new RowBuilder(each.series % 2 == 0);
       row.tag(TAG, Integer.toString(each.series));
       each.values.forEach((field, value) -> add(row, FieldKind.columnId(field), value));
       writer.append(row, each.time);

@@ -86,7 +86,7 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows, Goal goal)
       throw new StaleSchemaException();
     }
     rows.columnsUsed().forEach(table::use);
-    RowBuilder row = new RowBuilder();
+    RowBuilder row = plan.newRow();
     for (int i = 0; i < rows.size(); i++) {
       try {
         long time = rows.fill(i, row);

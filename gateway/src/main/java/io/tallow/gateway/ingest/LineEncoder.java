@@ -51,7 +51,7 @@ public final class LineEncoder implements LineParser.Sink {
 
   private final WritePlan plan;
   private final AwaitedSeries awaited;
-  private final RowBuilder row = new RowBuilder();
+  private final RowBuilder row;
   private @Nullable Binding[] bindings = new Binding[16];
 
   private @Nullable Found[] foundByName = new Found[64];
@@ -60,6 +60,7 @@ public final class LineEncoder implements LineParser.Sink {
 
   private LineEncoder(WritePlan plan) {
     this.plan = plan;
+    row = plan.newRow();
     awaited = new AwaitedSeries(plan);
   }
 

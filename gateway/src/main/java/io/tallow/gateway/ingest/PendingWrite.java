@@ -12,6 +12,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange.EnsureTable;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.Feature;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window.Kind;
 import java.time.Duration;
@@ -118,6 +119,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
         rows.isAllOrNothing() ? loop.nanoTime() - job.arrival() : 0);
     plan.keepOutOf(writer.closedTimes);
     metClosedTimes = false;
+    plan.allowFloatCells(router.isOn(Feature.FLOAT_CELLS));
     plan.allowRowsOf(router.mirror().mostRowBytes());
     if (changed != null) {
       plan.follow(changed);

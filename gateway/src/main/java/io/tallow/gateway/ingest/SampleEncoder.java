@@ -46,7 +46,7 @@ public final class SampleEncoder {
   private final WritePlan plan;
   private final CodedInputStream input;
   private final AwaitedSeries awaited;
-  private final RowBuilder row = new RowBuilder();
+  private final RowBuilder row;
   private final Map<String, ByteString> labels = new LinkedHashMap<>();
   private long[] samples = new long[16];
   private int sampleCount;
@@ -54,6 +54,7 @@ public final class SampleEncoder {
 
   private SampleEncoder(WritePlan plan, CodedInputStream input) {
     this.plan = plan;
+    row = plan.newRow();
     awaited = new AwaitedSeries(plan);
     this.input = input;
   }

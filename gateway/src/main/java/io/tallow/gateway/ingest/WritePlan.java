@@ -13,6 +13,7 @@ import io.tallow.model.LimitUse;
 import io.tallow.model.Rollup;
 import io.tallow.model.SchemaChange.EnsureTable;
 import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ViewExpiry;
@@ -65,6 +66,7 @@ public final class WritePlan {
 
   private long expiryNanos;
   private boolean isOnOneHost;
+  private boolean makesFloatCells;
   private @Nullable ClosedTimes closedTimes;
   private long statementAgeNanos;
   private long mostRowBytes = ROW_BYTES_ON_ANY_NODE;
@@ -108,6 +110,15 @@ public final class WritePlan {
   /** Raises the limit on a row to what this cluster's nodes have room for. */
   void allowRowsOf(long bytes) {
     mostRowBytes = Math.max(mostRowBytes, bytes);
+  }
+
+  /** Lets the rows use a format that the cluster's version allows. */
+  void allowFloatCells(boolean areAllowed) {
+    makesFloatCells = areAllowed;
+  }
+
+  RowBuilder newRow() {
+    return new RowBuilder(makesFloatCells);
   }
 
   long mostRowBytes() {

@@ -25,7 +25,7 @@ public final class RowBatchReader {
   public RowBatchReader(byte[] bytes) {
     batch = new ByteSource(bytes, 0);
     int version = batch.getByte();
-    if (version != RowBatchWriter.VERSION && version != RowBatchWriter.VERSION_WITH_REPEATS) {
+    if (version < RowBatchWriter.VERSION || version > RowBatchWriter.VERSION_WITH_FLOAT_CELLS) {
       throw new TallowException(ErrorCode.CORRUPT, "unknown row batch version " + version);
     }
     firstTagId = (int) batch.getSigned();
@@ -96,6 +96,7 @@ public final class RowBatchReader {
       row.clear();
       row.tags.put(bytes, tagsOffset, tagsLength);
     }
+    row.mayHaveFloatCells = bytes[0] == RowBatchWriter.VERSION_WITH_FLOAT_CELLS;
     int[] fields = fieldsOfShape(bytes, shapeOffset());
     for (int i = 0; i < fields.length; i++) {
       row.add(fields[i], Bytes.getInt(bytes, cellsOffset + i * Cells.BYTES));

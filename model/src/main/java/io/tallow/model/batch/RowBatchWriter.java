@@ -19,6 +19,9 @@ public final class RowBatchWriter {
   /** The version of a batch that uses {@link #SAME_TAGS}. */
   static final int VERSION_WITH_REPEATS = 2;
 
+  /** The version of a batch that may also have float {@link Cells}. */
+  static final int VERSION_WITH_FLOAT_CELLS = 3;
+
   /** In place of a tag set's length: those of the row before. No tag set is one byte long. */
   static final int SAME_TAGS = 1;
 
@@ -50,6 +53,9 @@ public final class RowBatchWriter {
 
   /** Copies a row in. Later rows win over earlier ones of the same series and time. */
   public void append(RowBuilder row, long time) {
+    if (row.mayHaveFloatCells) {
+      raiseVersionTo(VERSION_WITH_FLOAT_CELLS);
+    }
     appendTags(row);
     batch.putSigned(time - previousTime);
     previousTime = time;
@@ -76,13 +82,17 @@ public final class RowBatchWriter {
   @SuppressWarnings("ReferenceEquality")
   private void appendTags(RowBuilder row) {
     if (row.sameTagsAs == this && row == previousRow) {
-      batch.array()[0] = VERSION_WITH_REPEATS;
+      raiseVersionTo(VERSION_WITH_REPEATS);
       batch.putUnsigned(SAME_TAGS);
     } else {
       batch.putSized(row.tags);
       row.sameTagsAs = this;
       previousRow = row;
     }
+  }
+
+  private void raiseVersionTo(int version) {
+    batch.array()[0] = (byte) Math.max(batch.array()[0], version);
   }
 
   private boolean hasPreviousFields(int[] fields, int count) {

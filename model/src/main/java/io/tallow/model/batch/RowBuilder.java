@@ -2,6 +2,8 @@ package io.tallow.model.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.Bytes;
 import io.tallow.model.expression.NullMark;
@@ -26,6 +28,10 @@ public final class RowBuilder {
   int[] cells = new int[32];
   int fieldCount;
 
+  /** Whether a field may be in a float cell. */
+  boolean mayHaveFloatCells;
+
+  private final boolean makesFloatCells;
   private final SeriesKey seriesKey = new SeriesKey();
   private int[] tagIds = new int[8];
   private int[] tagStarts = new int[8];
@@ -39,6 +45,16 @@ public final class RowBuilder {
 
   /** The batch whose last row came from this builder, if the tags are still those of that row. */
   @Nullable RowBatchWriter sameTagsAs;
+
+  /** Makes rows that every release can read. */
+  public RowBuilder() {
+    this(false);
+  }
+
+  /** Takes whether all who will read its rows know float {@link Cells}. */
+  public RowBuilder(boolean makesFloatCells) {
+    this.makesFloatCells = makesFloatCells;
+  }
 
   public void clear() {
     tags.clear();
@@ -76,6 +92,7 @@ public final class RowBuilder {
   public void clearFields() {
     tail.clear();
     fieldCount = 0;
+    mayHaveFloatCells = false;
   }
 
   /** Adds a tag. Returns false, and changes nothing, if the row has that tag already. */
@@ -161,18 +178,21 @@ public final class RowBuilder {
     if (decimals < 0 || decimals >= Cells.IN_TAIL || !Cells.fits(mantissa)) {
       return false;
     }
-    add(FieldKind.DOUBLE.field(columnId), (int) mantissa << Cells.SCALE_BITS | decimals);
+    add(FieldKind.DOUBLE.field(columnId), Cells.plain((int) mantissa, decimals));
     return true;
   }
 
   public void doubleField(int columnId, double value) {
-    long bits = Double.doubleToRawLongBits(value);
-    double power = Cells.POWERS_OF_TEN[ROUND_TRIP_SCALE];
-    long mantissa = (long) Math.rint(value * power);
-    if (Double.doubleToRawLongBits(mantissa / power) != bits
-        || !decimalField(columnId, mantissa, ROUND_TRIP_SCALE)) {
+    int cell = Cells.plainOf(value, ROUND_TRIP_SCALE);
+    if (cell == Cells.NONE && makesFloatCells) {
+      cell = Cells.floatOf(value);
+      mayHaveFloatCells |= cell != Cells.NONE;
+    }
+    if (cell == Cells.NONE) {
       addInTail(FieldKind.DOUBLE.field(columnId));
-      tail.putLong(bits);
+      tail.putLong(Double.doubleToRawLongBits(value));
+    } else {
+      add(FieldKind.DOUBLE.field(columnId), cell);
     }
   }
 
@@ -210,11 +230,11 @@ public final class RowBuilder {
   }
 
   boolean isNullMark(int field, int cell) {
-    if ((cell & Cells.IN_TAIL) != Cells.IN_TAIL) {
+    if (!Cells.isInTail(cell)) {
       return false;
     }
     byte[] bytes = tail.array();
-    int offset = cell >>> Cells.SCALE_BITS;
+    int offset = Cells.tailOffset(cell);
     return FieldKind.of(field) == FieldKind.TEXT
         ? new String(bytes, offset + Integer.BYTES, Bytes.getInt(bytes, offset), UTF_8)
             .equals(NullMark.TEXT)
@@ -234,6 +254,9 @@ public final class RowBuilder {
   }
 
   private void addInTail(int field) {
+    if (!Cells.fits(tail.size())) {
+      throw new TallowException(ErrorCode.LIMIT_EXCEEDED, "a row is larger than 256 MiB");
+    }
     add(field, tail.size() << Cells.SCALE_BITS | Cells.IN_TAIL);
   }
 

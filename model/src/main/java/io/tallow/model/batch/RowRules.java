@@ -181,23 +181,19 @@ public final class RowRules {
 
   private static boolean fits(Column field, int cell, byte[] tail) {
     Declaration declaration = field.declaration();
-    int offset = cell >>> Cells.SCALE_BITS;
+    int offset = Cells.tailOffset(cell);
     if (field.type() == ColumnType.TEXT) {
       return fits(
           field, new String(tail, offset + Integer.BYTES, Bytes.getInt(tail, offset), UTF_8));
     }
-    int decimals = cell & Cells.IN_TAIL;
-    long bits = decimals == Cells.IN_TAIL ? Bytes.getLong(tail, offset) : cell >> Cells.SCALE_BITS;
+    long bits = Cells.isInTail(cell) ? Bytes.getLong(tail, offset) : Cells.mantissa(cell);
     if (bits == NullMark.BITS && declaration.fallback() != null) {
       return false;
     }
     if (declaration.type() != Declaration.Type.NUMERIC) {
       return declaration.type() == null || declaration.type().holds(bits);
     }
-    double number =
-        decimals == Cells.IN_TAIL
-            ? Double.longBitsToDouble(bits)
-            : bits / Cells.POWERS_OF_TEN[decimals];
+    double number = Double.longBitsToDouble(Cells.isInTail(cell) ? bits : Cells.doubleBits(cell));
     double limit = Math.pow(10, declaration.length() - declaration.scale());
     // Near the limit, the number is rounded just as a query will round it.
     return Math.abs(number) < 0.9 * limit

@@ -14,6 +14,9 @@ public enum Feature {
   /** A flush stores the region's totals by minute in a primer, for its next owner. */
   PRIMERS(6),
 
+  /** A row batch holds a widened 32-bit float in four bytes. */
+  FLOAT_CELLS(6),
+
   /** A table records that it took its TTL from its database. */
   INHERITED_TTL(6),
 

@@ -123,6 +123,58 @@ class RowBatchTest {
   }
 
   @Test
+  void floatCellsGiveEveryDoubleBackBitForBit() {
+    Random random = new Random(1);
+    List<Double> values =
+        new ArrayList<>(List.of(0.0, -0.0, Double.NaN, Double.NEGATIVE_INFINITY, 0x1p-149, 0x1p25));
+    for (int i = 0; i < 200_000; i++) {
+      long digits = i < 2000 ? (1 << 25) - 1000 + i : random.nextInt() >> random.nextInt(32);
+      float near = (float) ((i % 2 == 0 ? digits : -digits) / Math.pow(10, random.nextInt(7)));
+      values.add((double) (i % 7 == 0 ? Float.intBitsToFloat(random.nextInt()) : near));
+      values.add(Math.nextUp(values.getLast()));
+    }
+    byte[] batch = batchOf(true, values);
+
+    RowBatchReader reader = new RowBatchReader(batch);
+    for (double value : values) {
+      assertThat(reader.next()).isTrue();
+      assertThat(Cells.doubleBits(batch, reader.cellsOffset(), reader.cellsOffset() + Cells.BYTES))
+          .isEqualTo(Double.doubleToRawLongBits(value));
+    }
+  }
+
+  @Test
+  void aWidenedFloatTakesFourBytesOnlyWhereThatIsAllowed() {
+    List<Double> values =
+        List.of(7.300000190734863, -2.0999999046325684, (double) (float) 1234.5678);
+    byte[] compact = batchOf(true, values);
+    byte[] plain = batchOf(false, values);
+
+    assertThat(compact).hasSize(plain.length - values.size() * Long.BYTES).startsWith(3);
+    assertThat(plain).startsWith(2);
+    assertThat(batchOf(true, List.of(7.3, Math.PI))).startsWith(2);
+
+    var copy = new RowBatchWriter(-1, 0);
+    for (var rows = new RowBatchReader(compact); rows.next(); ) {
+      rows.copyTo(row);
+      assertThat(row.isNullMark(row.fields[0], row.cells[0])).isFalse();
+      copy.append(row, rows.time());
+    }
+    assertThat(copy.toBytes()).isEqualTo(compact);
+  }
+
+  private static byte[] batchOf(boolean withFloatCells, List<Double> values) {
+    var builder = new RowBuilder(withFloatCells);
+    var writer = new RowBatchWriter(-1, 0);
+    for (double value : values) {
+      builder.clearFields();
+      builder.doubleField(1, value);
+      writer.append(builder, 0);
+    }
+    return writer.toBytes();
+  }
+
+  @Test
   void anUnknownVersionIsRefused() {
     assertThatThrownBy(() -> new RowBatchReader(new byte[] {99, 0}))
         .hasMessageContaining("version 99");

@@ -30,7 +30,10 @@ enum Invariant {
   MONOTONIC_CATALOG,
   /** A node never goes back to an older command for a region (S2). */
   NEWEST_COMMAND_WINS,
-  /** A probe gives the lease that was live at its index, and a report no clock ahead (S24). */
+  /**
+   * A probe gives the lease that was live at its index, and a report no clock ahead (S24). A deputy
+   * gives no outdated check (S6), no confirmation that no owner gave (S7), and no feed with a gap.
+   */
   DEPUTIES_ONLY_PASS_ON,
   /** A coordinator relays only pings and probes. */
   COORDINATORS_CARRY_NO_ROWS,

@@ -86,11 +86,14 @@ final class Simulation {
       }
     }
     var usualChecks = new ReplyChecks(violations);
+    var errands = new ErrandChecks(violations, cluster);
+    world.links().watchArrivals(errands::arrived);
     replyChecks =
         (node, request, reply, failure) -> {
           usualChecks.answered(node, request, reply, failure);
           stamps.answered(request, reply);
           probes.answered(node, request, reply);
+          errands.answered(node, request, reply);
           lookAlikes.answered(node, request, reply, failure);
         };
     world.links().observeWith(replyChecks);

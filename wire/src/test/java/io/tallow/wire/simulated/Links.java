@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -43,6 +44,7 @@ public final class Links {
   private final Map<Address, Uplink> uplinks = new HashMap<>();
   boolean stampsRequests = true;
   private boolean relaying = true;
+  Consumer<Request<?>> arrivals = _ -> {};
   private Observer observer = (_, _, _, _) -> {};
   private double dropRate;
   private double repeatRate;
@@ -120,6 +122,11 @@ public final class Links {
     this.repeatRate = repeatRate;
     this.delayRate = delayRate;
     this.longestDelayNanos = longestDelay.toNanos() + 1;
+  }
+
+  /** Shows each request just before its handler gets it. */
+  public void watchArrivals(Consumer<Request<?>> watcher) {
+    arrivals = watcher;
   }
 
   public void observeWith(Observer observer) {

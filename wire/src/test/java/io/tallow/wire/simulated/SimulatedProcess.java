@@ -301,6 +301,7 @@ final class SimulatedProcess implements Loop, Network {
     void handle(SimulatedProcess server, Runnable broken) {
       payForMessage();
       server.stamp.hear(sentStamp);
+      world.links().arrivals.accept(request);
       CompletableFuture<?> answer;
       try {
         answer = server.handler.handle(request);

@@ -255,15 +255,17 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * @param unconfirmed if there, the result may be stale until this log's replicas confirm it (S13)
    * @param folded there in place of the result, if that is a page whose texts repeat
    * @param laterCut that of a region which has refused because it is beyond the scan's
+   * @param usedNanos how long the node's threads have worked on it
    */
   record Scanned(
       Outcome outcome,
       @Nullable ScanResult result,
       @Since(5) @Nullable OpenLog unconfirmed,
       @Since(5) @Nullable FoldedPage folded,
-      @Since(value = 5, hint = true) @Nullable CorrectionCut laterCut) {
+      @Since(value = 5, hint = true) @Nullable CorrectionCut laterCut,
+      @Since(value = 6, hint = true) long usedNanos) {
     public Scanned(Outcome outcome, @Nullable ScanResult result) {
-      this(outcome, result, null, null, null);
+      this(outcome, result, null, null, null, 0);
     }
   }
 

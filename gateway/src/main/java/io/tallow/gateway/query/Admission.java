@@ -3,6 +3,7 @@ package io.tallow.gateway.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.routing.Door;
+import io.tallow.gateway.routing.HeavyQueries;
 import io.tallow.wire.Done;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window.Kind;
@@ -11,19 +12,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One statement's way through the door. It enters as a small query, before it is parsed, and
- * changes lanes if it turns out to be wide. Its later pages are not held back.
+ * changes lanes if it turns out to be wide. A heavy one may first have to wait for its turn. Its
+ * later pages are not held back.
  */
 final class Admission {
 
   private final Door door;
   private final Job job;
+  private final String text;
   private Door.@Nullable Pass pass;
+  private HeavyQueries.@Nullable Query query;
+
   private @Nullable CompletableFuture<?> widened;
   private boolean entered;
-  private boolean scanned;
+
   private boolean ended;
 
-  Admission(Door door, Job job) {
+  Admission(Door door, Job job, String text) {
+    this.text = text;
     this.door = door;
     this.job = job;
   }
@@ -38,22 +44,33 @@ final class Admission {
 
   /** Returns what the scan must wait for, or null if it may go at once. */
   @Nullable CompletableFuture<?> scan(boolean isWide) {
-    scanned = true;
-    if (!isWide || !entered || ended) {
+    if (!entered || ended) {
       return null;
     }
-    if (widened == null) {
+    query = query == null ? door.heavyQueries().begin(job, text) : query;
+    CompletableFuture<?> paced = query.beforeScan(isWide);
+    if (widened == null && (isWide || paced != null)) {
       leave();
-      widened = admit(Kind.WIDE_QUERY);
     }
-    return widened;
+    if (!isWide) {
+      return paced;
+    }
+    if (widened == null) {
+      widened =
+          paced == null ? admit(Kind.WIDE_QUERY) : paced.thenCompose(_ -> admit(Kind.WIDE_QUERY));
+      return widened;
+    }
+    return paced == null ? widened : CompletableFuture.allOf(paced, widened);
   }
 
   /** The statement has its first page, or has failed. */
-  void end() {
+  void end(boolean isAnswered) {
+    if (query != null && !ended) {
+      query.end(isAnswered);
+    }
     ended = true;
     job.answered();
-    if (pass != null && scanned && !job.isStopped()) {
+    if (pass != null && query != null && !job.isStopped()) {
       pass.finish();
     }
     leave();

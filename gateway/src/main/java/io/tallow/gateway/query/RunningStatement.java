@@ -96,7 +96,7 @@ final class RunningStatement {
     this.origin = origin;
     this.job = new Job(loop, origin.tenant(), shared.statements.nextId(), resources.queries());
     job.received(origin.text().length());
-    this.admission = new Admission(resources.door(), job);
+    this.admission = new Admission(resources.door(), job, origin.text());
     this.turns = resources.loop().of(job);
     this.workers = resources.workers();
     this.mirror = shared.router.mirror();
@@ -244,7 +244,7 @@ final class RunningStatement {
 
     private void end(@Nullable T value, @Nullable Throwable failure) {
       stopTimer();
-      admission.end();
+      admission.end(failure == null);
       failed |= failure != null;
       stepEnd = loop.nanoTime();
       workedNanos += stepEnd - stepStart;
@@ -514,7 +514,7 @@ final class RunningStatement {
   }
 
   void close() {
-    admission.leave();
+    admission.end(false);
     job.close();
     while (!spillFiles.isEmpty()) {
       spillFiles.getLast().close();

@@ -132,7 +132,7 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
     }
     if (reply
         instanceof
-        StorageRequest.Scanned(_, ScanResult part, _, FoldedPage folded, CorrectionCut later)) {
+        StorageRequest.Scanned(_, ScanResult part, _, FoldedPage folded, CorrectionCut later, _)) {
       laterCut = later == null ? laterCut : later;
       if (folded != null) {
         charge(folded.weight());

@@ -75,6 +75,7 @@ public final class Door {
   private final Lane backlogs;
   private final Lane wideQueries;
   private final Lane admin;
+  private final HeavyQueries heavyQueries;
   private double lateShare;
 
   /** How many live requests have lately been under way together. */
@@ -92,6 +93,7 @@ public final class Door {
     backlogs = new Lane(BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
     wideQueries = new Lane(BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
     admin = new Lane(LIVE_STAY_NANOS, ADMIN_PLACES, ADMIN_PLACES, ADMIN_PLACES);
+    heavyQueries = new HeavyQueries(loop);
     strainedUntil = loop.nanoTime();
     lastTimelyEntry = strainedUntil - BULK_STAY_NANOS;
   }
@@ -116,12 +118,21 @@ public final class Door {
     return admin.admit(job, Kind.QUERY);
   }
 
+  public HeavyQueries heavyQueries() {
+    return heavyQueries;
+  }
+
   public List<Metric> metrics() {
     return Stream.of(
             metrics("live", writes, queries),
             metrics("backlog", backlogs),
             metrics("wide_query", wideQueries),
-            metrics("admin", admin))
+            metrics("admin", admin),
+            List.of(
+                Metric.of(
+                    "tallow_door_paced_tenants",
+                    "Tenants whose heavy queries are spaced out",
+                    (double) heavyQueries.pacedTenants())))
         .flatMap(List::stream)
         .toList();
   }
@@ -194,6 +205,7 @@ public final class Door {
     }
 
     private void finishLive(long took) {
+      heavyQueries.noteLive(job.tenant(), waitedNanos + took);
       liveAtOnce +=
           ((double) (writes.window.held() + queries.window.held()) - liveAtOnce)
               / (8 * RECENT_REQUESTS);

@@ -459,6 +459,9 @@ final class ReadDelivery<R, T> {
     }
 
     void take(R reply) {
+      if (reply instanceof StorageRequest.Scanned scanned) {
+        job.usedElsewhere(scanned.usedNanos());
+      }
       switch (question.outcomeOf(reply)) {
         case DONE -> {
           OpenLog log = question.unconfirmedIn(reply);

@@ -249,7 +249,7 @@ public final class Scans {
       }
       SpreadCorrections own = SpreadCorrections.of(region);
       if (own.settled().isBeyond(cut)) {
-        return new Scanned(Outcome.STALE_SCHEMA, null, null, null, own.settled());
+        return new Scanned(Outcome.STALE_SCHEMA, null, null, null, own.settled(), 0);
       }
       return own.isBehind(cut) ? refusal(Outcome.NOT_SERVING) : null;
     }
@@ -309,7 +309,13 @@ public final class Scans {
         ScanResult result = rows.resultNow();
         FoldedPage folded = FoldedPage.of(result);
         answerIfOwner(
-            new Scanned(Outcome.DONE, folded == null ? result : null, unconfirmed, folded, null));
+            new Scanned(
+                Outcome.DONE,
+                folded == null ? result : null,
+                unconfirmed,
+                folded,
+                null,
+                job.usedNanos()));
       } else if (request.targets().stream().anyMatch(target -> regions.serving(target) == null)) {
         // The next owner may have deleted objects that these snapshots list.
         answerIfOwner(refusal(Outcome.NOT_SERVING));

@@ -36,6 +36,7 @@ public final class Job {
   private volatile long usedUntilStopped = Long.MAX_VALUE;
   private long receivedBytes;
   private long heldUpNanos;
+  private long usedElsewhereNanos;
   private boolean waitedForOwner;
   private boolean closed;
 
@@ -83,6 +84,15 @@ public final class Job {
 
   public long usedNanos() {
     return usedNanos.get();
+  }
+
+  /** Notes what another node has reported of its work for the request. */
+  public void usedElsewhere(long nanos) {
+    usedElsewhereNanos += nanos;
+  }
+
+  public long usedElsewhereNanos() {
+    return usedElsewhereNanos;
   }
 
   /** Counts the bytes that the request has brought as work, since all of them must be handled. */

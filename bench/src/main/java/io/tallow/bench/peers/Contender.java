@@ -21,8 +21,10 @@ enum Contender {
 
   boolean runs(PeersCommand.Workload workload) {
     return switch (this) {
-      case TALLOW, TALLOW3, QUESTDB -> true;
-      case VICTORIAMETRICS, INFLUXDB -> !workload.needsSql();
+      case TALLOW, TALLOW3 -> true;
+      case QUESTDB -> workload != PeersCommand.Workload.INFLUXQL;
+      case VICTORIAMETRICS -> !workload.needsSql() && workload != PeersCommand.Workload.INFLUXQL;
+      case INFLUXDB -> !workload.needsSql();
       case DUCKDB -> workload == PeersCommand.Workload.YEAR;
     };
   }

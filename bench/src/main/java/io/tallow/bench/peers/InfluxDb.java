@@ -15,7 +15,7 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** InfluxDB 1, which syncs each write by default. */
-final class InfluxDb implements Database, Server {
+final class InfluxDb implements Database, InfluxQlServer {
   private static final int COLD_SECONDS = 15;
 
   private final DataSet data;
@@ -92,6 +92,11 @@ final class InfluxDb implements Database, Server {
           case Question.Totals totals -> SqlAnswers.totals("", totals, data) + " GROUP BY farm";
         };
     return http.get("/query?db=peers&epoch=s&q=" + Database.encode(query));
+  }
+
+  @Override
+  public Reply influxQl(String statement) throws IOException {
+    return http.post(Request.post("/query?db=peers&epoch=ms&q=" + Database.encode(statement), ""));
   }
 
   @Override

@@ -18,6 +18,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.DoubleSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
@@ -48,7 +51,8 @@ public final class PeersCommand implements Callable<Integer> {
     MANY_TABLES,
     NARROW,
     QUERIES,
-    TSBS_INGEST,
+ INFLUXQL,
+ TSBS_INGEST,
     TSBS_CPU,
     TSBS_IOT,
     YEAR;
@@ -88,7 +92,7 @@ public final class PeersCommand implements Callable<Integer> {
   @Option(
       names = "--query",
       paramLabel = "REGEX",
-      description = "Only these queries of TSBS or the year.")
+      description = "Only these queries of TSBS, the year or InfluxQL.")
   private Pattern queryNames = Pattern.compile(".*");
 
   @Option(names = "--url", description = "Measure only this running Tallow.")
@@ -105,6 +109,8 @@ public final class PeersCommand implements Callable<Integer> {
 
   @Option(names = "--debian", description = "The release of Debian that has two of the peers.")
   private String debianRelease = "trixie";
+
+  private final Map<String, DoubleSummaryStatistics> panelTotals = new HashMap<>();
 
   @Override
   public Integer call() throws IOException {
@@ -131,7 +137,7 @@ public final class PeersCommand implements Callable<Integer> {
 
   private void run(Workload workload, Contender contender, List<String> pin, Scoreboard scores)
       throws IOException {
-    boolean queried = workload == Workload.QUERIES;
+    boolean queried = workload == Workload.QUERIES || workload == Workload.INFLUXQL;
     long minute = Clock.second() / 60 * 60;
     DataSet data =
         queried
@@ -150,7 +156,9 @@ public final class PeersCommand implements Callable<Integer> {
               scores,
               Duration.ofSeconds(warmUpSeconds),
               Duration.ofSeconds(seconds));
-      if (queried) {
+      if (workload == Workload.INFLUXQL) {
+        new InfluxQlTrial(contender, database, data, scores, panelTotals, trial.warmUp(), trial.time()).run(queryNames);
+      } else if (queried) {
         trial.query();
       } else {
         trial.ingest();

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Tallow as one process, as a cluster with three copies, or at a URL. */
-final class TallowServer implements SqlServer {
+final class TallowServer implements SqlServer, InfluxQlServer {
   private static final ClusterShape THREE_COPIES = new ClusterShape(3, 3, 1, 1, 3);
 
   /** What differs between the three ways to run it. */
@@ -151,6 +151,11 @@ final class TallowServer implements SqlServer {
   @Override
   public Reply run(String sql) throws IOException {
     return gateway.send(Request.sql(name, sql));
+  }
+
+  @Override
+  public Reply influxQl(String statement) throws IOException {
+    return gateway.send(Request.post("/query?db=" + name + "&epoch=ms&q=" + Database.encode(statement), ""));
   }
 
   @Override

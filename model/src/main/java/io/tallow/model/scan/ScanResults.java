@@ -1,5 +1,6 @@
 package io.tallow.model.scan;
 
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import java.util.ArrayList;
@@ -50,6 +51,24 @@ public final class ScanResults {
           Aggregator.finish(
               (ScanPlan.Groups) ((ScanPlan.WholeSeries) plan.output()).then(), -1, partial);
     };
+  }
+
+  /** The same for groups, but these FIRST or LAST aggregates give the times of their samples. */
+  public static ScanResult.Page finishWithTimes(
+      ScanPlan plan, List<? extends ScanResult> results, List<Integer> aggregates) {
+    var groups = (ScanResult.Partial) merge(plan, results);
+    ScanResult.Page page = finish(plan, List.of(groups));
+    List<Vector> columns = new ArrayList<>(page.columns());
+    int keys = columns.size() - groups.states().size();
+    for (int aggregate : aggregates) {
+      VectorBuilder times = new VectorBuilder(ValueType.TIMESTAMP, page.size());
+      for (int group = 0; group < page.size(); group++) {
+        ChoiceAccumulator.timeOf(groups.states().get(aggregate), group)
+            .ifPresentOrElse(times::addLong, times::addNull);
+      }
+      columns.set(keys + aggregate, times.build());
+    }
+    return new ScanResult.Page(columns, page.size(), List.of(), page.statistics());
   }
 
   static ScanResult.Page concatenate(

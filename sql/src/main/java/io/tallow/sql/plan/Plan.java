@@ -40,6 +40,15 @@ public sealed interface Plan {
   record GroupWithScan(Group group, Scan scan) implements Plan {}
 
   /**
+   * A scan's groups, in which some FIRST or LAST aggregates give the time of their sample in place
+   * of its value.
+   *
+   * @param aggregates their positions among the scan's aggregates
+   */
+  record SampleTimes(Scan groups, List<Integer> aggregates, List<ValueType> types)
+      implements Plan {}
+
+  /**
    * Groups with exact percentiles, which storage nodes find in two scans.
    *
    * @param samples its groups have a SAMPLE in the place of each percentile
@@ -231,6 +240,7 @@ public sealed interface Plan {
       case Percentiles groups -> groups.onGateway().types();
       case Weigh weigh -> typesOf(weigh.then());
       case Nearest nearest -> nearest.types();
+      case SampleTimes times -> times.types();
       case Values values -> values.types();
       case Filter filter -> filter.input().types();
       case Sort sort -> sort.input().types();

@@ -53,6 +53,7 @@ public final class PlanText {
         add("Merge groups", both.group(), indent);
         add(both.scan(), indent + "  ");
       }
+      case Plan.SampleTimes times -> add("Times of first and last values", times.groups(), indent);
       case Plan.Percentiles groups ->
           add(
               "Exact percentiles, from a sample and then a scan for the values near each",

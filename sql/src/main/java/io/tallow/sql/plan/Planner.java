@@ -205,11 +205,13 @@ public final class Planner {
       List<Reduction> reductions,
       ScanPlan.@Nullable FirstBuckets first) {
     Node.Table table = Nodes.tableOf(input);
-    Plan onStorage =
-        table == null
-            ? null
-            : new ScanPlanner(table, Nodes.conditionsOf(input))
-                .groups(keys, reductions, first, limits);
+    Plan onStorage = null;
+    if (table != null) {
+      ScanPlanner scans = new ScanPlanner(table, Nodes.conditionsOf(input));
+      // A block's own rows are laid over plain scans only.
+      onStorage = sendsNewSteps ? scans.groupsWithTimes(keys, reductions, first, limits) : null;
+      onStorage = onStorage == null ? scans.groups(keys, reductions, first, limits) : onStorage;
+    }
     onStorage = onStorage == null ? owners.groups(input, keys, reductions) : onStorage;
     Node.Group split =
         onStorage == null && sendsNewSteps

@@ -61,6 +61,7 @@ public final class Refiltering {
   public static Plan.@Nullable Scan scanOf(Plan plan) {
     return switch (plan) {
       case Plan.Scan scan -> scan;
+      case Plan.SampleTimes times -> times.groups();
       case Plan.Project project -> scanOf(project.input());
       case Plan.Filter filter -> scanOf(filter.input());
       case Plan.Window window -> scanOf(window.input());
@@ -75,6 +76,8 @@ public final class Refiltering {
   public static Plan withScan(Plan plan, Function<Plan.Scan, Plan> change) {
     return switch (plan) {
       case Plan.Scan scan -> change.apply(scan);
+      case Plan.SampleTimes(var groups, var aggregates, var types) ->
+          new Plan.SampleTimes((Plan.Scan) change.apply(groups), aggregates, types);
       case Plan.Project(Plan input, var outputs) ->
           new Plan.Project(withScan(input, change), outputs);
       case Plan.Filter(Plan input, var condition) ->

@@ -2,6 +2,8 @@ package io.tallow.sql.plan;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ScanPlan;
@@ -92,6 +94,50 @@ public final class ScanPlanner {
             aggregates,
             limits);
     return pushdown.scan(new ScanPlan.Groups(all.keys(), aggregates, all.maxGroups(), first));
+  }
+
+  /**
+   * The same if a reduction asks when a field had its first or last value, and otherwise null. FIRST
+   * and LAST know that time, and storage nodes find them without reading the rows.
+   */
+  @Nullable Plan groupsWithTimes(
+      List<Expression> keys,
+      List<Reduction> reductions,
+      ScanPlan.@Nullable FirstBuckets first,
+      SqlLimits limits) {
+    List<Reduction> asked = new ArrayList<>(reductions);
+    List<Integer> timed = new ArrayList<>(0);
+    for (int i = 0; i < asked.size(); i++) {
+      Reduction sample = sampleTimedBy(asked.get(i));
+      if (sample != null) {
+        asked.set(i, sample);
+        timed.add(i);
+      }
+    }
+    if (timed.isEmpty() || !(groups(keys, asked, first, limits) instanceof Plan.Scan scan)) {
+      return null;
+    }
+    List<ValueType> types = new ArrayList<>(scan.types());
+    timed.forEach(position -> types.set(keys.size() + position, ValueType.TIMESTAMP));
+    return new Plan.SampleTimes(scan, timed, types);
+  }
+
+  /** For {@code max(time) FILTER (WHERE x IS NOT NULL)} it is {@code last(x, time)}. */
+  private @Nullable Reduction sampleTimedBy(Reduction reduction) {
+    if (!(reduction instanceof Reduction.Plain(var function, var inputs, boolean distinct))
+        || distinct
+        || (function != Aggregate.Function.MIN && function != Aggregate.Function.MAX)
+        || !(inputs.getFirst() instanceof Expression.Call choice)
+        || !(Expressions.operandOf(
+                Operation.IS_NULL, Expressions.operandOf(Operation.NOT, choice.argument(0)))
+            instanceof Column field)
+        || !choice.equals(Expressions.onlyIf(Expressions.isPresent(field), table.time()))
+        || table.isOfSeries(field)) {
+      return null;
+    }
+    var edge =
+        function == Aggregate.Function.MIN ? Aggregate.Function.FIRST : Aggregate.Function.LAST;
+    return Reductions.of(edge, field, table.time());
   }
 
   /** What lets a scan read only one end of its times, if a step keeps its first few buckets. */

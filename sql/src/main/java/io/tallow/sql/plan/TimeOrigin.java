@@ -41,6 +41,7 @@ final class TimeOrigin {
           through(project.outputs(), storedTimes(project.input(), earlier));
       case Plan.Group group -> through(group.keys(), storedTimes(group.input(), earlier));
       case Plan.GroupWithScan both -> storedTimes(both.group(), earlier);
+      case Plan.SampleTimes times -> storedTimes(times.groups(), earlier);
       case Plan.Percentiles groups -> storedTimes(groups.onGateway(), earlier);
       case Plan.Weigh weigh ->
           ofOutput(weigh.then(), _ -> storedTimes(weigh.input(), earlier).test(weigh.time()));

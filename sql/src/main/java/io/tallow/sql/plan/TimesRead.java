@@ -77,6 +77,7 @@ public final class TimesRead {
       case Plan.Project project -> List.of(project.input());
       case Plan.Filter filter -> List.of(filter.input());
       case Plan.Group group -> List.of(group.input());
+      case Plan.SampleTimes times -> List.of(times.groups());
       case Plan.Percentiles groups -> List.of(groups.samples());
       case Plan.GroupWithScan group -> List.of(group.scan(), group.group());
       case Plan.Weigh weigh -> List.of(weigh.input());

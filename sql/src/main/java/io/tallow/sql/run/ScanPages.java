@@ -60,6 +60,17 @@ final class ScanPages implements Pages {
     return onGateway == null ? nextWith(List.of()) : onGateway.next();
   }
 
+  /** Groups come in one round. */
+  static CompletableFuture<Page> withTimes(Execution execution, Plan.SampleTimes step) {
+    ScanPages scan = new ScanPages(execution, step.groups());
+    return scan.readRound(
+        List.of(),
+        results -> {
+          ScanResult.Page page = ScanResults.finishWithTimes(scan.plan, results, step.aggregates());
+          return new Page(page.columns(), page.size(), true);
+        });
+  }
+
   /** The next page, which also takes in other answers to the plan. */
   CompletableFuture<Page> nextWith(List<ScanResult> others) {
     CompletableFuture<Page> page = readRound(others, this::pageOf);

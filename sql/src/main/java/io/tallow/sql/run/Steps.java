@@ -43,6 +43,7 @@ record Steps(Execution execution) {
               page -> GapFiller.fill(execution, fill, page));
       case Plan.Group group -> group(group, null);
       case Plan.GroupWithScan both -> group(both.group(), both.scan());
+      case Plan.SampleTimes times -> () -> ScanPages.withTimes(execution, times);
       case Plan.Percentiles groups -> PercentilePages.of(execution, groups);
       case Plan.Weigh weigh -> () -> new WeighedRows(execution, weigh).group(pages(weigh.input()));
       case Plan.Nearest nearest -> () -> WeighedRows.nearest(execution, nearest);

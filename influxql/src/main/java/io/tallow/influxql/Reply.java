@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.influxql.plan.KeptSelects;
 import io.tallow.influxql.plan.Scope;
 import io.tallow.influxql.plan.Shape;
 import io.tallow.influxql.plan.Translation;
@@ -50,6 +51,7 @@ public final class Reply {
   private final ReadBackend backend;
   private final Databases databases;
   private final SqlLimits limits;
+  private final KeptSelects kept;
   private final SeriesEncoder encoder;
   private @Nullable Iterator<Statement> statements;
 
@@ -60,7 +62,8 @@ public final class Reply {
   private boolean hasSent;
   private boolean isEnded;
 
-  public Reply(Request request, Reads reads, Databases databases, SqlLimits limits) {
+  Reply(Request request, Reads reads, Databases databases, SqlLimits limits, KeptSelects kept) {
+    this.kept = kept;
     this.request = request;
     this.reads = reads;
     this.backend = reads.backend();
@@ -136,7 +139,8 @@ public final class Reply {
     encoder.beginStatement();
     mayShowError = encoder.showsErrors();
     return switch (statement) {
-      case Statement.Select select -> run((tables, scope) -> Translation.of(select, tables, scope));
+      case Statement.Select select ->
+          run((tables, scope) -> Translation.of(select, tables, scope, kept));
       case Statement.Show show -> run((tables, scope) -> Translation.of(show, tables, scope));
       case Statement.ShowDatabases _ -> databases.names().thenAccept(this::showDatabases);
       case Statement.ChangeDatabase change -> {

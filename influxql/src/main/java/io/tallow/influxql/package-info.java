@@ -1,4 +1,4 @@
-/** Answers InfluxQL: {@link io.tallow.influxql.Reply} is the way in. */
+/** Answers InfluxQL: {@link io.tallow.influxql.InfluxQl} is the way in. */
 @NullMarked
 package io.tallow.influxql;
 

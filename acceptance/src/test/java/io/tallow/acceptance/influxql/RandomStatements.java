@@ -15,11 +15,26 @@ final class RandomStatements {
   /** Of the statement that is being made. */
   private boolean descending;
 
+  private String latest = "";
+  private String lastWhere = "";
+
   RandomStatements(long seed) {
     random = new Random(seed);
   }
 
+  /** Every other one is the one before with another WHERE, which may take its kept plan. */
   String next() {
+    if (!lastWhere.isEmpty() && chance(2)) {
+      String before = lastWhere;
+      latest = latest.replace(before, where(before.contains("time ")));
+      return latest;
+    }
+    lastWhere = "";
+    latest = fresh();
+    return latest;
+  }
+
+  private String fresh() {
     descending = chance(6);
     return switch (random.nextInt(20)) {
       case 0, 1, 2 -> raw();
@@ -60,7 +75,7 @@ final class RandomStatements {
             ? any("mean(*)", "max(/r$/)", "spread(*) AS s", "sum(/w|m/)")
             : String.join(", ", calls);
     boolean isOneCall =
-        fields.split("\\((power|wind|meter|note|ok|absent|\\*|/)", -1).length == 2
+        fields.split("\\(\"?(power|wind|meter|note|ok|absent|\\*|/)", -1).length == 2
             && !fields.matches(".*\\([*/].*");
     return "SELECT %s FROM %s%s%s%s%s%s"
         .formatted(
@@ -276,7 +291,8 @@ final class RandomStatements {
       parts.add("time %s %s".formatted(any(">=", ">=", ">"), time(start)));
       parts.add("time %s %s".formatted(any("<=", "<"), time(end)));
     }
-    return parts.isEmpty() ? "" : " WHERE " + String.join(" AND ", parts);
+    lastWhere = parts.isEmpty() ? "" : " WHERE " + String.join(" AND ", parts);
+    return lastWhere;
   }
 
   private String time(Instant time) {
@@ -380,7 +396,8 @@ final class RandomStatements {
       case 4 ->
           any("pow(%s, 2)", "atan2(%s, 3)", "ln(pow(%s, 2) + 1)", "log(pow(%s, 2) + 2, 3)")
               .formatted(x);
-      default -> x + any(" * 100", " / 6.0", " - 3", " / 0.0", " * 1.5 + 2");
+      // InfluxDB divides even the missing deviation of one value by zero.
+      default -> x + any(" * 100", " / 6.0", " - 3", x.startsWith("stddev") ? "" : " / 0.0", " * 1.5 + 2");
     };
   }
 

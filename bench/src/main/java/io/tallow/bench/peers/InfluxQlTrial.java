@@ -2,6 +2,7 @@ package io.tallow.bench.peers;
 
 import io.tallow.bench.load.Clock;
 import io.tallow.bench.load.Figures;
+import io.tallow.bench.load.Times;
 import io.tallow.bench.load.WrongAnswerException;
 import io.tallow.bench.peers.Scoreboard.Measure;
 import io.tallow.client.Json;
@@ -12,7 +13,6 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import io.tallow.bench.load.Times;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -135,7 +135,8 @@ record InfluxQlTrial(
       }
     }
     if (counts) {
-      scores.add(contender, new Measure(panel.name() + ", ms", false, "InfluxQL"), influxQl.median());
+      scores.add(
+          contender, new Measure(panel.name() + ", ms", false, "InfluxQL"), influxQl.median());
       if (database.server() instanceof SqlServer) {
         var ratio = new Measure(panel.name() + ", times SQL's", false);
         scores.add(contender, ratio, influxQl.median() / sql.median());
@@ -159,7 +160,8 @@ record InfluxQlTrial(
     if (found.getCount() == 0
         || found.getCount() != first.getCount()
         || Math.abs(found.getSum() - first.getSum()) > 1e-9 * Math.abs(first.getSum())) {
-      throw new WrongAnswerException(contender.label + ", " + key + ": " + found + ", not " + first);
+      throw new WrongAnswerException(
+          contender.label + ", " + key + ": " + found + ", not " + first);
     }
   }
 }

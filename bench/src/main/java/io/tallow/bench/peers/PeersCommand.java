@@ -16,11 +16,11 @@ import java.math.BigInteger;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import java.util.DoubleSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
@@ -51,8 +51,8 @@ public final class PeersCommand implements Callable<Integer> {
     MANY_TABLES,
     NARROW,
     QUERIES,
- INFLUXQL,
- TSBS_INGEST,
+    INFLUXQL,
+    TSBS_INGEST,
     TSBS_CPU,
     TSBS_IOT,
     YEAR;
@@ -157,7 +157,9 @@ public final class PeersCommand implements Callable<Integer> {
               Duration.ofSeconds(warmUpSeconds),
               Duration.ofSeconds(seconds));
       if (workload == Workload.INFLUXQL) {
-        new InfluxQlTrial(contender, database, data, scores, panelTotals, trial.warmUp(), trial.time()).run(queryNames);
+        new InfluxQlTrial(
+                contender, database, data, scores, panelTotals, trial.warmUp(), trial.time())
+            .run(queryNames);
       } else if (queried) {
         trial.query();
       } else {

@@ -155,7 +155,8 @@ final class TallowServer implements SqlServer, InfluxQlServer {
 
   @Override
   public Reply influxQl(String statement) throws IOException {
-    return gateway.send(Request.post("/query?db=" + name + "&epoch=ms&q=" + Database.encode(statement), ""));
+    return gateway.send(
+        Request.post("/query?db=" + name + "&epoch=ms&q=" + Database.encode(statement), ""));
   }
 
   @Override

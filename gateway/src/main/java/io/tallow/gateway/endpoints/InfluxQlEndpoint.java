@@ -14,6 +14,7 @@ import io.tallow.gateway.query.Backends;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
 import io.tallow.influxql.Databases;
+import io.tallow.influxql.InfluxQl;
 import io.tallow.influxql.Reply;
 import io.tallow.influxql.Request;
 import io.tallow.influxql.syntax.Statement.ChangeDatabase;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class InfluxQlEndpoint {
   private static final int MAX_BODY_BYTES = 4 << 20;
 
+  private final InfluxQl influxQl = new InfluxQl(SqlLimits.DEFAULT);
   private final Router router;
   private final SqlEngine engine;
   private final Backends backends;
@@ -75,7 +77,7 @@ public final class InfluxQlEndpoint {
     call.chargeReplyUntil(backend.interruption());
     var databases = new ClientsDatabases(call, backend, posted);
     Session session = Session.ofOneRequest(backend, request.database());
-    Reply reply = new Reply(request, engine.reads(session), databases, SqlLimits.DEFAULT);
+    Reply reply = influxQl.answer(request, engine.reads(session), databases);
     Response.Rest rest =
         () ->
             reply.isEnded()

@@ -202,14 +202,14 @@ final class Listings {
     return new Staging(scope.limits(), true, ids).planRewritten(one.over(sorted));
   }
 
+  /** In SHOW, {@code _name} is the measurement's name. */
   private static Expr typed(Expr expr, Measurement measurement) {
-    if (!(expr instanceof Expr.Ref(String name, Type cast))) {
+    if (!(expr instanceof Expr.Ref ref)) {
       return expr.mapOperands(operand -> typed(operand, measurement));
     }
-    if (name.equals("_name")) {
-      return new Expr.Literal(Constant.of(measurement.schema().name()));
-    }
-    return cast.isKnown() ? expr : new Expr.Ref(name, measurement.typeOf(name).or(cast));
+    return ref.name().equals("_name")
+        ? new Expr.Literal(Constant.of(measurement.schema().name()))
+        : ref.resolved(measurement.typeOf(ref.name()));
   }
 
   /** The series as line protocol names it. */

@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a table that has a time. */
@@ -57,6 +58,15 @@ record Measurement(TableSchema schema, int regions) implements Input {
   @Override
   public Collection<String> names() {
     return List.of(schema.name());
+  }
+
+  /** A condition with this table's type for each name, of which it tells the caller. */
+  Expr typed(Expr condition, Consumer<String> used) {
+    if (!(condition instanceof Expr.Ref ref)) {
+      return condition.mapOperands(operand -> typed(operand, used));
+    }
+    used.accept(ref.name());
+    return ref.resolved(typeOf(ref.name()));
   }
 
   /** One reading of the table, with columns of its own. */

@@ -145,13 +145,11 @@ final class Resolver {
     }
 
     Expr resolve(Expr expr) {
-      if (!(expr instanceof Expr.Ref(String name, Type cast))) {
+      if (!(expr instanceof Expr.Ref ref)) {
         return expr.mapOperands(this::resolve);
       }
-      namesUsed.add(name);
-      Type found = types.computeIfAbsent(name, this::typeOf);
-      boolean stays = cast.isKnown() || (cast == Type.FIELD && found == Type.TAG);
-      return stays ? expr : new Expr.Ref(name, found.or(cast));
+      namesUsed.add(ref.name());
+      return ref.resolved(types.computeIfAbsent(ref.name(), this::typeOf));
     }
 
     private Type typeOf(String name) {

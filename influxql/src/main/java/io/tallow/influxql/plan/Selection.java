@@ -35,6 +35,20 @@ record Selection(
 
   record Output(String name, Expr value, Type type) {}
 
+  /** Buckets end now, unless the range ends. */
+  TimeRange within(TimeRange stated, long now) {
+    return buckets != null && stated.last() == Long.MAX_VALUE
+        ? new TimeRange(stated.first(), now)
+        : stated;
+  }
+
+  /** A lone selector shows other columns of its row, and without buckets that row's time. */
+  boolean keepsRowOf(Expr.Call call) {
+    return calls.equals(List.of(call))
+        && Calls.kindOf(call).selects()
+        && (buckets == null || !refs.isEmpty());
+  }
+
   @Nullable Output output(String name) {
     for (Output output : outputs) {
       if (output.name().equals(name)) {

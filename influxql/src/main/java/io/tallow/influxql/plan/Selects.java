@@ -1,6 +1,9 @@
 package io.tallow.influxql.plan;
 
+import io.tallow.influxql.syntax.Expr;
 import io.tallow.influxql.syntax.Statement;
+import io.tallow.influxql.syntax.Statement.Select;
+import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
@@ -12,15 +15,53 @@ import io.tallow.sql.rewrite.Staging;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Plans a SELECT as the rows of one measurement's name after another. */
-record Selects(Selection selection, Scope scope) {
+final class Selects {
+  private final Selection selection;
+  private final Scope scope;
 
-  static Translation translate(Statement.Select select, Measurements measurements) {
+  /** The steps of the latest plan that was made whole. */
+  private @Nullable Projection latest;
+
+  private Selects(Selection selection, Scope scope) {
+    this.selection = selection;
+    this.scope = scope;
+  }
+
+  static Translation translate(Select select, Measurements measurements, KeptSelects kept) {
+    long now = measurements.scope().now();
+    Measurement only = onlyTableOf(select, measurements);
+    var key =
+        only == null ? null : new KeptSelects.Key(only.schema().id(), select.withoutCondition());
+    KeptSelect earlier = key == null ? null : kept.find(key);
+    Translation known =
+        earlier == null || only == null ? null : earlier.with(select.condition(), only, now);
+    if (known != null) {
+      return known;
+    }
     Resolver resolver = new Resolver(measurements);
     Selection selection = resolver.resolve(select);
     Selects selects = new Selects(selection, measurements.scope());
-    return new Translation(selects.plan(), resolver.use(), selects.shape());
+    Translation translation = new Translation(selects.plan(), resolver.use(), selects.shape());
+    if (key != null && selects.latest != null) {
+      KeptSelect plan = KeptSelect.of(selection, selects.latest, translation, now);
+      if (plan != null) {
+        kept.keep(key, plan);
+      }
+    }
+    return translation;
+  }
+
+  private static @Nullable Measurement onlyTableOf(Select select, Measurements measurements) {
+    if (select.sources().size() > 1
+        || !(select.sources().getFirst() instanceof Statement.Measurements named)
+        || named.name() instanceof Expr.Regex) {
+      return null;
+    }
+    List<TableSchema> found = measurements.find(named);
+    return found.isEmpty() ? null : measurements.read(found.getFirst());
   }
 
   private boolean isNameInRows() {
@@ -82,7 +123,8 @@ record Selects(Selection selection, Scope scope) {
     outputs.addAll(rows.tags().values());
     outputs.add(rows.time());
     selection.outputs().forEach(output -> outputs.add(rows.value(output.value())));
-    return planned(staging, new Projection(rows.node(), outputs));
+    latest = new Projection(rows.node(), outputs);
+    return planned(staging, latest);
   }
 
   /** Without subqueries the steps are already as the rewrites would leave them. */

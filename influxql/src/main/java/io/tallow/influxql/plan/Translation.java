@@ -18,8 +18,9 @@ public record Translation(Planned planned, Shape shape) {
     this(new Planned(plan, columnsOf(plan), use), shape);
   }
 
-  public static Translation of(Statement.Select select, Tables tables, Scope scope) {
-    return Selects.translate(select, new Measurements(tables, scope));
+  public static Translation of(
+      Statement.Select select, Tables tables, Scope scope, KeptSelects kept) {
+    return Selects.translate(select, new Measurements(tables, scope), kept);
   }
 
   public static Translation of(Statement.Show show, Tables tables, Scope scope) {

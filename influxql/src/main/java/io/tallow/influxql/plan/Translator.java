@@ -19,12 +19,10 @@ import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.TimeRange;
 import io.tallow.sql.syntax.Errors;
-import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,13 +31,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Translates a SELECT for the measurements of one name.
- *
- * <p>In InfluxQL each call has its own points, and a row of the result joins those that share a
- * series and a time. Calls that read the same rows in the same way form a <b>stream</b>, and share
- * one scan. Most statements have one stream. Several are joined by a union and a grouping.
- */
+/** Translates a SELECT for the measurements of one name. */
 final class Translator {
   /** Each stream reads its subqueries anew, so their readings could grow exponentially. */
   private static final int MOST_READINGS = 256;
@@ -54,10 +46,6 @@ final class Translator {
   private @Nullable Projection firstUnknownStart;
   private int readings;
 
-  /**
-   * No level reads a row outside it. So as in InfluxDB, a subquery's rate cannot look back past the
-   * range of the whole statement.
-   */
   private TimeRange readable = TimeRange.ALL;
 
   /** The starts are the answers to {@link #unknownStart} in earlier translations. */
@@ -78,27 +66,9 @@ final class Translator {
   /** The statement's rows, sorted by their series and their times. */
   Rows translate(Selection selection) {
     Level outermost = new Level(selection, TimeRange.ALL, selection.tags(), true);
-    long lookBack = 0;
-    for (Expr.Call call : selection.calls()) {
-      for (Expr step = call; step instanceof Expr.Call each; step = Calls.inputOf(each)) {
-        Kind kind = Calls.kindOf(each);
-        long wanted = kind == Kind.MOVING_AVERAGE ? Calls.countOf(each) : kind.transforms() ? 1 : 0;
-        lookBack = Math.max(lookBack, Math.min(wanted, Syntax.DEEPEST));
-      }
-    }
-    readable =
-        outermost.widened(outermost.widened(outermost.range, lookBack, false), lookBack, true);
+    readable = Stream.readable(selection, outermost.range);
     return outermost.rows();
   }
-
-  /**
-   * What the calls of one stream have in common.
-   *
-   * @param alone the call whose rows no other can share, if they are not plain groups or raw rows
-   * @param lookBack how many buckets before the range it reads
-   */
-  private record Stream(
-      Expr.@Nullable Call alone, boolean isRaw, int lookBack, boolean descending) {}
 
   /** One SELECT, within the range and with the tags of the query around it. */
   private final class Level {
@@ -110,18 +80,13 @@ final class Translator {
     Level(Selection selection, TimeRange outer, Set<String> outerTags, boolean isOutermost) {
       this.selection = selection;
       this.isOutermost = isOutermost;
-      TimeRange both = selection.range().intersect(outer);
-      boolean endsNow = selection.buckets() != null && both.last() == Long.MAX_VALUE;
-      range = endsNow ? new TimeRange(both.first(), now) : both;
+      range = selection.within(selection.range().intersect(outer), now);
       tags.addAll(selection.tags());
       tags.addAll(outerTags);
     }
 
     Rows rows() {
-      Map<Stream, List<Expr.Call>> streams = new LinkedHashMap<>();
-      for (Expr.Call call : selection.calls()) {
-        streams.computeIfAbsent(streamOf(call), _ -> new ArrayList<>()).add(call);
-      }
+      Map<Stream, List<Expr.Call>> streams = Stream.allOf(selection);
       List<Rows> parts = new ArrayList<>();
       streams.forEach((stream, calls) -> parts.add(stream(stream, calls)));
       Rows rows =
@@ -141,32 +106,8 @@ final class Translator {
       return limited(outputs(someSeries(rows)));
     }
 
-    private Stream streamOf(Expr.Call call) {
-      int lookBack = 0;
-      boolean subtracts = false;
-      Expr base = call;
-      while (base instanceof Expr.Call each && Calls.kindOf(each).transforms()) {
-        lookBack += Calls.kindOf(each) == Kind.CUMULATIVE_SUM ? 0 : 1;
-        subtracts |= Calls.kindOf(each).subtracts();
-        base = Calls.inputOf(each);
-      }
-      return new Stream(
-          base instanceof Expr.Call own && (!Aggregates.isPlain(own) || keepsRow(own)) ? own : null,
-          base instanceof Expr.Ref,
-          selection.buckets() == null ? 0 : lookBack,
-          // A rate is the same in either order.
-          selection.descending() && !subtracts);
-    }
-
-    /** A lone selector shows other columns of its row, and without buckets that row's time. */
-    private boolean keepsRow(Expr.Call call) {
-      return selection.calls().equals(List.of(call))
-          && Calls.kindOf(call).selects()
-          && (selection.buckets() == null || !selection.refs().isEmpty());
-    }
-
     private Rows stream(Stream stream, List<Expr.Call> calls) {
-      TimeRange times = widened(range, stream.lookBack(), stream.descending());
+      TimeRange times = stream.times(range, selection.buckets());
       Buckets buckets = selection.buckets() == null ? null : selection.buckets().within(times);
       Set<Expr.Ref> fields = new LinkedHashSet<>();
       calls.forEach(call -> fields.add(Calls.fieldOf(call)));
@@ -198,17 +139,6 @@ final class Translator {
               && selection.fill().kind() != Fill.Kind.NONE
               && calls.stream().anyMatch(call -> Calls.kindOf(call).isFilled());
       return showsGaps ? rows : withValues(rows, calls);
-    }
-
-    private TimeRange widened(TimeRange times, long buckets, boolean atEnd) {
-      long first = times.first();
-      long last = times.last();
-      long width = selection.buckets() == null ? 0 : selection.buckets().width();
-      for (long i = 0; i < buckets && first <= last; i++) {
-        first = atEnd ? first : Times.later(first, -width);
-        last = atEnd ? Times.later(last, width) : last;
-      }
-      return new TimeRange(first, last);
     }
 
     /** The rows of FROM and WHERE. A subquery keeps the series of {@code apart} apart. */
@@ -249,12 +179,8 @@ final class Translator {
         TimeRange times) {
       Expr.Call call = stream.alone();
       Kind kind = call == null ? null : Calls.kindOf(call);
-      // Without buckets an aggregate stands at the range's start, but an integral of floats at
-      // 1970.
-      boolean isUndated =
-          call != null && kind == Kind.INTEGRAL && Calls.fieldOf(call).type() == Type.FLOAT;
-      long start = times.first() == Long.MIN_VALUE || isUndated ? 0 : times.first();
-      Expression bucket = buckets == null ? Build.instant(start) : buckets.startOf(rows.time());
+      Expression bucket =
+          buckets == null ? Build.instant(stream.start(times)) : buckets.startOf(rows.time());
       Aggregates aggregates = new Aggregates(ids, rows, bucket);
       if (call == null) {
         return withValues(aggregates.plain(calls), calls);
@@ -269,7 +195,8 @@ final class Translator {
         return withValues(aggregates.edge(call), calls);
       }
       Rows picked = new Selectors(ids, rows, bucket).select(call, now);
-      boolean keepsTime = !Calls.kindOf(call).isFilled() || (buckets == null && keepsRow(call));
+      boolean keepsTime =
+          !Calls.kindOf(call).isFilled() || (buckets == null && selection.keepsRowOf(call));
       return keepsTime ? picked : picked.at(bucket, List.of());
     }
 

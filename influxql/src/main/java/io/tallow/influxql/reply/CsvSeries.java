@@ -34,14 +34,15 @@ public final class CsvSeries extends SeriesEncoder {
       hasRows = true;
     }
     StringJoiner tags = new StringJoiner(",");
-    for (int i = 0; i < shape.tags().size(); i++) {
-      if (!tag(i).isEmpty()) {
-        tags.add(escaped(shape.tags().get(i)) + "=" + escaped(tag(i)));
+    int key = shape.isNameInRows() ? 1 : 0;
+    for (String tag : shape.tags()) {
+      String value = key(key++);
+      if (!value.isEmpty()) {
+        tags.add(escaped(tag) + "=" + escaped(value));
       }
     }
-    start =
-        (quoted(Objects.requireNonNullElse(name(), "")) + "," + quoted(tags.toString()))
-            .getBytes(UTF_8);
+    String name = shape.isNameInRows() ? key(0) : Objects.requireNonNullElse(shape.name(), "");
+    start = (quoted(name) + "," + quoted(tags.toString())).getBytes(UTF_8);
   }
 
   @Override

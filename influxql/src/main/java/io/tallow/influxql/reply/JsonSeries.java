@@ -1,8 +1,12 @@
 package io.tallow.influxql.reply;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallow.sql.api.JsonText;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,11 +14,14 @@ import org.jspecify.annotations.Nullable;
  * chunk says what goes on after it.
  */
 public final class JsonSeries extends SeriesEncoder {
+  private static final byte[] END_OF_SERIES = "]},".getBytes(UTF_8);
+  private static final byte[] END_OF_CHUNK = "]}],\"partial\":true}]}\n".getBytes(UTF_8);
+
   private final long chunkRows;
   private long rowsInChunk;
 
-  /** What follows the tags in each series of a statement. */
-  private byte[] columns = {};
+  /** What stands before the name or each tag of a series, and last before its rows. */
+  private byte[][] joints = {};
 
   /** With 0 rows in a chunk, there are no chunks. */
   public JsonSeries(long epochNanos, long chunkRows) {
@@ -40,22 +47,37 @@ public final class JsonSeries extends SeriesEncoder {
 
   @Override
   void beginSeries(boolean isFirst) {
-    if (!isFirst) {
-      put(isChunked() ? "]}],\"partial\":true}]}\n" : "]},");
-    }
     if (isFirst) {
-      int start = out.size();
-      put("\"columns\":[");
-      for (String column : shape.columns()) {
-        putText(column);
-        out.putByte(',');
-      }
-      out.resize(out.size() - 1);
-      put("],\"values\":[");
-      columns = Arrays.copyOfRange(out.array(), start, out.size());
-      out.resize(start);
+      spellJoints();
+    } else {
+      put(isChunked() ? END_OF_CHUNK : END_OF_SERIES);
     }
     openSeries(isFirst || isChunked());
+  }
+
+  private void spellJoints() {
+    List<String> all = new ArrayList<>();
+    String name = shape.name();
+    String next = name == null ? "{" : "{\"name\":" + quoted(name) + ",";
+    if (shape.isNameInRows()) {
+      all.add("{\"name\":");
+      next = ",";
+    }
+    for (String tag : shape.tags()) {
+      boolean isFirst = all.size() == (shape.isNameInRows() ? 1 : 0);
+      all.add((isFirst ? next + "\"tags\":{" : ",") + quoted(tag) + ":");
+      next = "},";
+    }
+    StringJoiner columns = new StringJoiner(",", next + "\"columns\":[", "],\"values\":[");
+    shape.columns().forEach(column -> columns.add(quoted(column)));
+    all.add(columns.toString());
+    joints = new byte[all.size()][];
+    Arrays.setAll(joints, i -> all.get(i).getBytes(UTF_8));
+  }
+
+  private static String quoted(String text) {
+    byte[] bytes = new byte[JsonText.roomFor(text.length())];
+    return new String(bytes, 0, JsonText.write(text, bytes, 0), UTF_8);
   }
 
   private void openSeries(boolean opensStatement) {
@@ -63,27 +85,11 @@ public final class JsonSeries extends SeriesEncoder {
       openStatement();
       put(",\"series\":[");
     }
-    out.putByte('{');
-    String name = name();
-    if (name != null) {
-      put("\"name\":");
-      putText(name);
-      out.putByte(',');
+    for (int key = 0; key < joints.length - 1; key++) {
+      put(joints[key]);
+      putText(key(key));
     }
-    List<String> tags = shape.tags();
-    for (int i = 0; i < tags.size(); i++) {
-      if (i == 0) {
-        put("\"tags\":{");
-      }
-      putText(tags.get(i));
-      out.putByte(':');
-      putText(tag(i));
-      if (i == tags.size() - 1) {
-        out.putByte('}');
-      }
-      out.putByte(',');
-    }
-    put(columns);
+    put(joints[joints.length - 1]);
     rowsInChunk = 0;
   }
 

@@ -98,6 +98,8 @@ public abstract class SeriesEncoder {
       widestRow = Math.addExact(widestRow, cell.widest());
     }
     int batch = Math.max(1, enoughBytes / 4 / widestRow);
+    // A value and its comma usually take about ten bytes, and growing the array would copy it.
+    var _ = out.reserve(Math.clamp(12L * (page.size() - row) * (cells.length + 1), 0, enoughBytes));
     while (row < page.size() && out.size() < enoughBytes) {
       if (!isInSeries(row)) {
         boolean isFirst = series == null;
@@ -149,14 +151,9 @@ public abstract class SeriesEncoder {
     closeStatement(series != null, error);
   }
 
-  final @Nullable String name() {
-    return shape.isNameInRows() ? Objects.requireNonNull(series)[0] : shape.name();
-  }
-
-  /** A missing tag is shown as the empty text. */
-  final String tag(int position) {
-    String value = Objects.requireNonNull(series)[position + (shape.isNameInRows() ? 1 : 0)];
-    return value == null ? "" : value;
+  /** The series' name if the rows have it, and then its tags. A missing tag is the empty text. */
+  final String key(int position) {
+    return Objects.requireNonNullElse(Objects.requireNonNull(series)[position], "");
   }
 
   public final int size() {

@@ -45,6 +45,12 @@ public sealed interface Expr {
 
   /** A field, a tag or the time. The type is that of its cast, until the name is resolved. */
   record Ref(String name, Type type) implements Expr {
+    /** With the type that its name was found to have, unless its cast names another. */
+    public Ref resolved(Type found) {
+      boolean stays = type.isKnown() || (type == Type.FIELD && found == Type.TAG);
+      return stays ? this : new Ref(name, found.or(type));
+    }
+
     public boolean isTime() {
       return name.equalsIgnoreCase("time");
     }

@@ -49,7 +49,11 @@ public sealed interface Statement {
       Slice rows,
       Slice series,
       ZoneId zone)
-      implements Statement, Source {}
+      implements Statement, Source {
+    public Select withoutCondition() {
+      return new Select(fields, sources, null, dimensions, fill, descending, rows, series, zone);
+    }
+  }
 
   /** What SHOW lists. */
   enum Listing {

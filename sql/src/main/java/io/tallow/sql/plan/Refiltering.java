@@ -4,6 +4,7 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.scan.ScanPlan;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a plan other conditions on its table, where nothing but its scan rests on those. */
@@ -66,6 +67,7 @@ public final class Refiltering {
       case Plan.Filter filter -> scanOf(filter.input());
       case Plan.Window window -> scanOf(window.input());
       case Plan.Group group -> scanOf(group.input());
+      case Plan.FillGaps fill -> scanOf(fill.input());
       case Plan.Sort sort -> scanOf(sort.input());
       case Plan.Limit limit -> scanOf(limit.input());
       default -> null;
@@ -74,22 +76,35 @@ public final class Refiltering {
 
   /** Replaces the scan under projections, filters, groups, windows, sorts and limits. */
   public static Plan withScan(Plan plan, Function<Plan.Scan, Plan> change) {
+    return withScan(plan, change, times -> times);
+  }
+
+  /** The same, and it changes the times for which gaps are filled. */
+  public static Plan withScan(
+      Plan plan, Function<Plan.Scan, Plan> change, UnaryOperator<TimeRange> filled) {
     return switch (plan) {
       case Plan.Scan scan -> change.apply(scan);
       case Plan.SampleTimes(var groups, var aggregates, var types) ->
           new Plan.SampleTimes((Plan.Scan) change.apply(groups), aggregates, types);
       case Plan.Project(Plan input, var outputs) ->
-          new Plan.Project(withScan(input, change), outputs);
+          new Plan.Project(withScan(input, change, filled), outputs);
       case Plan.Filter(Plan input, var condition) ->
-          new Plan.Filter(withScan(input, change), condition);
+          new Plan.Filter(withScan(input, change, filled), condition);
       case Plan.Window(Plan input, var partition, var order, var calls, var types) ->
-          new Plan.Window(withScan(input, change), partition, order, calls, types);
+          new Plan.Window(withScan(input, change, filled), partition, order, calls, types);
       case Plan.Group(Plan input, var keys, var reductions) ->
-          new Plan.Group(withScan(input, change), keys, reductions);
+          new Plan.Group(withScan(input, change, filled), keys, reductions);
+      case Plan.FillGaps(Plan input, var range, int bucket, var series, var fills) ->
+          new Plan.FillGaps(
+              withScan(input, change, filled),
+              new Plan.BucketRange(range.bucketOfTime(), range.step(), filled.apply(range.times())),
+              bucket,
+              series,
+              fills);
       case Plan.Sort(Plan input, var keys, int partitionKeys, long skip, long keep) ->
-          new Plan.Sort(withScan(input, change), keys, partitionKeys, skip, keep);
+          new Plan.Sort(withScan(input, change, filled), keys, partitionKeys, skip, keep);
       case Plan.Limit(Plan input, long offset, long count, var ties) ->
-          new Plan.Limit(withScan(input, change), offset, count, ties);
+          new Plan.Limit(withScan(input, change, filled), offset, count, ties);
       default -> throw new IllegalArgumentException("not a plan of one scan: " + plan);
     };
   }

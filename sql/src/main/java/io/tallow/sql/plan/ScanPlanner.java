@@ -97,8 +97,8 @@ public final class ScanPlanner {
   }
 
   /**
-   * The same if a reduction asks when a field had its first or last value, and otherwise null. FIRST
-   * and LAST know that time, and storage nodes find them without reading the rows.
+   * The same if a reduction asks when a field had its first or last value, and otherwise null.
+   * FIRST and LAST know that time, and storage nodes find them without reading the rows.
    */
   @Nullable Plan groupsWithTimes(
       List<Expression> keys,

@@ -64,6 +64,14 @@ final class LoneHostModelTest {
         step();
         expire();
         assertThat(daysIn("t")).as("after %s", steps).isEqualTo(List.copyOf(live));
+        assertThat(
+                client
+                    .untilDecided(() -> client.influxQl(DATABASE, "SELECT n FROM t"))
+                    .rows()
+                    .rows())
+            .as("InfluxQL after %s", steps)
+            .map(List::getLast)
+            .isEqualTo(List.copyOf(live));
         if (onlyInView != null) {
           Set<Long> buckets = new TreeSet<>(onlyInView);
           buckets.addAll(live);

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 
 /** Compares a restored database with the model of its tenant (S26). */
 final class RestoredTenant {
-  private static final String READINGS = "SELECT farm, time, n FROM readings";
   private static final long BUCKET = Duration.ofSeconds(10).toNanos();
 
   private RestoredTenant() {}
@@ -56,19 +55,19 @@ final class RestoredTenant {
     if (!found.keySet().equals(expected.keySet())) {
       return false;
     }
-    Map<List<Object>, Long> readings = new HashMap<>(expected.get(READINGS));
-    Set<List<Object>> keys = new HashSet<>(found.get(READINGS).keySet());
+    Map<List<Object>, Long> readings = new HashMap<>(expected.get(SqlModel.READINGS));
+    Set<List<Object>> keys = new HashSet<>(found.get(SqlModel.READINGS).keySet());
     for (int i = 1; i < from.size(); i++) {
       if (from.get(i).isLines()) {
-        Map<List<Object>, Long> before = from.get(i - 1).after().answers().get(READINGS);
-        Map<List<Object>, Long> after = from.get(i).after().answers().get(READINGS);
+        Map<List<Object>, Long> before = from.get(i - 1).after().answers().get(SqlModel.READINGS);
+        Map<List<Object>, Long> after = from.get(i).after().answers().get(SqlModel.READINGS);
         keys.stream()
             .filter(key -> !Objects.equals(before.get(key), after.get(key)))
-            .filter(key -> found.get(READINGS).get(key).equals(after.get(key)))
+            .filter(key -> found.get(SqlModel.READINGS).get(key).equals(after.get(key)))
             .forEach(key -> readings.put(key, after.get(key)));
       }
     }
-    expected.put(READINGS, readings);
+    expected.put(SqlModel.READINGS, readings);
     expected.replaceAll((query, rows) -> query.endsWith("totals") ? totalsOf(readings) : rows);
     return expected.equals(found);
   }

@@ -179,6 +179,13 @@ final class SampleDatabase {
           .rows()
           .forEach(row -> lines.add(table + " " + row.stream().map(this::relative).toList()));
     }
+    Answer series =
+        client.untilDecided(() -> client.influxQl(name, "SELECT * FROM /./ GROUP BY *"));
+    assertThat(series.error()).isEmpty();
+    series
+        .rows()
+        .rows()
+        .forEach(row -> lines.add("point " + row.stream().map(this::relative).toList()));
     return lines.stream().sorted().toList();
   }
 

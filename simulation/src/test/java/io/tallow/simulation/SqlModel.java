@@ -23,6 +23,16 @@ final class SqlModel {
       CREATE TABLE assets (name TEXT PRIMARY KEY, code BIGINT)\
       """;
 
+  static final String READINGS = "SELECT farm, time, n FROM readings";
+
+  /** Statements of InfluxQL that give the same rows. */
+  static final List<String> READINGS_AS_SERIES =
+      List.of(
+          "SELECT n FROM readings GROUP BY farm",
+          "SELECT /^n$/ FROM /^read/ GROUP BY *",
+          "SELECT max(n) FROM readings WHERE time < 1m GROUP BY time(1s), farm fill(none)",
+          "SELECT n FROM (SELECT last(n) AS n FROM readings GROUP BY time(1s)) WHERE time < 1m GROUP BY farm");
+
   private static final int FARMS = 5;
   private static final int SECONDS = 30;
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
@@ -62,7 +72,7 @@ final class SqlModel {
     codes.forEach((name, code) -> assets.put(List.of(name), code == null ? -1 : code));
 
     Map<String, Map<List<Object>, Long>> answers = new LinkedHashMap<>();
-    answers.put("SELECT farm, time, n FROM readings", rows);
+    answers.put(READINGS, rows);
     answers.put("SELECT name, coalesce(code, -1) FROM assets", assets);
     if (hasView) {
       answers.put("SELECT farm, time, n::bigint FROM totals", sums);

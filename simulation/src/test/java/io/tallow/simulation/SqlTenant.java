@@ -47,6 +47,7 @@ final class SqlTenant {
   private String latest = "";
   private int keys;
   private int successes;
+  private int readings;
 
   SqlTenant(World world, Invariant.Violations violations, TextClient client, String database) {
     this.world = world;
@@ -147,8 +148,11 @@ final class SqlTenant {
 
   private CompletableFuture<Answer> read(String query) {
     int first = settled;
-    return client
-        .sql(database, query)
+    List<String> others = SqlModel.READINGS_AS_SERIES;
+    int turn = query.equals(SqlModel.READINGS) ? readings++ % (2 * others.size()) : 0;
+    return (turn % 2 == 0
+            ? client.sql(database, query)
+            : client.influxQl(database, others.get(turn / 2)))
         .thenApply(answer -> {
           if (answer.isFinal()) {
             check(query, answer, states.subList(first, states.size()));

@@ -18,10 +18,13 @@ import io.tallow.gateway.query.Statements;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
+import io.tallow.influxql.InfluxQl;
+import io.tallow.influxql.Request;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget;
+import io.tallow.sql.Reads;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
@@ -66,7 +69,7 @@ final class TextClient {
     }
   }
 
-  private record Front(Writer writer, Backends backends) {}
+  private record Front(Writer writer, Backends backends, InfluxQl influxQl) {}
 
   private final World world;
   private final Consumer<Consumer<Router>> onGateway;
@@ -147,6 +150,23 @@ final class TextClient {
                             .adopt(pause.get())
                             .thenCompose(_ -> read(result, result.first(), new ArrayList<>())))
                     .whenComplete((_, _) -> backend.close())));
+  }
+
+  /**
+   * Its rows have their tags, and then their time in nanoseconds and their columns. As with {@link
+   * #sql}, the gateway is not told the text, and so does not blame it for the nodes that are killed.
+   */
+  CompletableFuture<Answer> influxQl(String database, String statement) {
+    var request = new Request(statement, null, database, null, 1, 0, false);
+    return send(router ->
+        frontOf(router)
+            .backends()
+            .open(token)
+            .thenCompose(backend -> {
+              Reads reads = engine.reads(Session.ofOneRequest(backend, database));
+              return InfluxQlRows.of(frontOf(router).influxQl().answer(request, reads, null))
+                  .whenComplete((_, _) -> backend.close());
+            }));
   }
 
   /** Opens a connection, whose statements share a session. The client must have one gateway. */
@@ -278,7 +298,9 @@ final class TextClient {
           var statements = new Statements(router, new Latencies(router), Duration.ofDays(1));
           var spills = new SpillSpace(loop, world.machine(router.self().name()).volume());
           return new Front(
-              writer, new Backends(router, writer, tokens, resources, statements, spills));
+              writer,
+              new Backends(router, writer, tokens, resources, statements, spills),
+              new InfluxQl(SqlLimits.DEFAULT));
         });
   }
 }

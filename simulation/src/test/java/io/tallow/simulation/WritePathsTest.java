@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -340,6 +341,15 @@ final class WritePathsTest {
       assertThat(answer.rows().rows())
           .as(() -> database + "." + table + " after " + history())
           .containsExactlyInAnyOrderElementsOf(expected);
+      if (table.equals("t")) {
+        // In InfluxQL a row without fields is no point.
+        expected.removeIf(row -> row.stream().skip(2).allMatch(Objects::isNull));
+        Answer points =
+            client.untilDecided(() -> client.influxQl(database, "SELECT k, a, b, c FROM t"));
+        assertThat(points.rows().rows())
+            .as(() -> "InfluxQL of " + database + " after " + history())
+            .containsExactlyInAnyOrderElementsOf(expected);
+      }
     }
 
     private String history() {

@@ -397,7 +397,8 @@ final class RandomStatements {
           any("pow(%s, 2)", "atan2(%s, 3)", "ln(pow(%s, 2) + 1)", "log(pow(%s, 2) + 2, 3)")
               .formatted(x);
       // InfluxDB divides even the missing deviation of one value by zero.
-      default -> x + any(" * 100", " / 6.0", " - 3", x.startsWith("stddev") ? "" : " / 0.0", " * 1.5 + 2");
+      default ->
+          x + any(" * 100", " / 6.0", " - 3", x.startsWith("stddev") ? "" : " / 0.0", " * 1.5 + 2");
     };
   }
 

@@ -15,7 +15,7 @@ public final class Tools {
   private static final Path DEBIAN_POSTGRES = Path.of("/usr/lib/postgresql");
 
   /** Debian installs its modules for this Python, and not for another on the path. */
-  private static final String PYTHON = "/usr/bin/python3";
+  public static final String PYTHON = "/usr/bin/python3";
 
   static final String NODE_POSTGRES = "pg@8.16.3";
 
@@ -59,14 +59,16 @@ public final class Tools {
   /** Runs one of this package's scripts, which needs modules that Debian packs as python3-NAME. */
   static String python(String script, List<String> modules, String... arguments)
       throws IOException {
-    for (String module : modules) {
-      try {
-        Programs.run(List.of(PYTHON, "-c", "import " + module));
-      } catch (IOException missing) {
-        throw skipped(module + " is missing: install the package python3-" + module);
-      }
-    }
+    modules.forEach(Tools::requirePython);
     return run(PYTHON, script, arguments);
+  }
+
+  public static void requirePython(String module) {
+    try {
+      Programs.run(List.of(PYTHON, "-c", "import " + module));
+    } catch (IOException missing) {
+      throw skipped(module + " is missing: install the package python3-" + module);
+    }
   }
 
   /** Runs a script that needs Arrow's modules, which Debian lacks. */

@@ -119,7 +119,9 @@ public final class HostileTenant {
     Shot shot =
         kind == 1
             ? new Shot("upkeep", dice.oneOf("/admin/flush", "/admin/compact"), null, new byte[0])
-            : kind < 8 ? new Writes(dice).next() : new Statements(dice).next();
+            : kind < 8
+                ? new Writes(dice).next()
+                : kind < 17 ? new Statements(dice).next() : new InfluxQlStatements(dice).next();
     if (dice.oneIn(5)) {
       int count = dice.large(Math.min(MOST_AT_ONCE, 1 + (200 << 20) / (1 + shot.body().length)));
       int bytes = dice.oneIn(4) ? shot.body().length / 2 : shot.body().length;

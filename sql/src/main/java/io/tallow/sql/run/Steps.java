@@ -25,7 +25,10 @@ record Steps(Execution execution) {
           map(
               filter.input(),
               filter.types().size(),
-              page -> page.take(Evaluator.select(filter.condition(), page)));
+              page -> {
+                int[] kept = Evaluator.select(filter.condition(), page);
+                return kept.length == page.size() ? page : page.take(kept);
+              });
       case Plan.Project project when onlyPicks(project) -> {
         Pages input = pages(project.input());
         yield () -> input.next().thenApply(page -> project(project, page));

@@ -154,7 +154,8 @@ final class TextClient {
 
   /**
    * Its rows have their tags, and then their time in nanoseconds and their columns. As with {@link
-   * #sql}, the gateway is not told the text, and so does not blame it for the nodes that are killed.
+   * #sql}, the gateway is not told the text, and so does not blame it for the nodes that are
+   * killed.
    */
   CompletableFuture<Answer> influxQl(String database, String statement) {
     var request = new Request(statement, null, database, null, 1, 0, false);

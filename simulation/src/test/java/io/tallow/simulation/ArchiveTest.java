@@ -94,6 +94,18 @@ final class ArchiveTest extends SqlStage {
     assertThat(sumAt(moment)).isEqualTo(sum);
   }
 
+  @ParameterizedTest
+  @CsvSource({", 55", "LOGS_ARE_NOT_CUT, 210"})
+  void aLaterWriteIsLeftOutThoughItsRoundHasIt(Fault fault, long sum) {
+    begin(Duration.ofDays(1));
+    if (fault != null) {
+      stage.cluster.rewriteStorageRequests(fault::plantIn);
+    }
+    Wish moment = archive.moment();
+    run(days(11, 20));
+    assertThat(sumAt(moment)).isEqualTo(sum);
+  }
+
   @Test
   void anyHostMayFailWithoutAGap() {
     begin(Duration.ofDays(1));
@@ -424,6 +436,23 @@ final class ArchiveTest extends SqlStage {
   }
 
   @Test
+  void coordinatorsThatRestartInTurnLeaveTheWorkToOneThatHasTheChanges() throws IOException {
+    begin(Duration.ofDays(1));
+    Path away = Files.move(archive.folder(), root.resolve("away"));
+    Wish meanwhile = archive.moment();
+    stage.world.runFor(MINUTE);
+    for (Machine each : stage.cluster.machines(Role.COORDINATOR)) {
+      if (!each.equals(stage.leader())) {
+        stage.killForAWhile(each, Duration.ofSeconds(1));
+        stage.world.runFor(Duration.ofSeconds(5));
+      }
+    }
+    Files.move(away, archive.folder());
+    archive.awaitRound();
+    assertThat(sumAt(meanwhile)).isEqualTo(55);
+  }
+
+  @Test
   void anArchivistThatCannotReachAWriterGivesWay() {
     begin(Duration.ofDays(1));
     Machine archivist =
@@ -461,6 +490,39 @@ final class ArchiveTest extends SqlStage {
     Files.write(largest, bytes);
     stage.world.runFor(MINUTE);
     assertThat(errorAt(null)).contains(largest.getFileName() + " is damaged");
+  }
+
+  @Test
+  void theNextArchivistGoesOnWithAFirstRoundAndCopiesNothingTwice() {
+    run(tableWithTtl("none"), days(1, 10));
+    awaitUpkeep();
+    long held = stage.region().id();
+    List<Long> asked = new ArrayList<>();
+    var release =
+        stage.cluster.holdStorageRequests(request -> {
+          if (!(request instanceof ArchiveRequest.ArchiveRegions copy)) {
+            return false;
+          }
+          List<Long> ids = copy.regions().stream().map(ArchiveRequest.Wanted::regionId).toList();
+          if (ids.contains(held)) {
+            return true;
+          }
+          asked.addAll(ids);
+          return false;
+        });
+    archive = new StageArchive(stage, root.resolve("archive"));
+    stage.run(new Operation.StartArchive(archive.folder().toString(), 600_000));
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(asked).isNotEmpty();
+    stage
+        .cluster
+        .machines(Role.COORDINATOR)
+        .forEach(each -> stage.killForAWhile(each, Duration.ofSeconds(1)));
+    stage.world.runFor(Duration.ofSeconds(10));
+    release.complete(null);
+    archive.awaitRound();
+    assertThat(asked).doesNotHaveDuplicates();
+    assertThat(sumAt(null)).isEqualTo(55);
   }
 
   @Test

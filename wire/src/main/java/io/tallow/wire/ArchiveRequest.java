@@ -27,7 +27,9 @@ public sealed interface ArchiveRequest<R> extends StorageRequest.ForProcedure<R>
       Destination to, long lease, long firstEntry, long endEntry, List<Segment> segments)
       implements ArchiveRequest<Archived.LogPiece> {}
 
-  /** Copies some manifests, and the objects that they name and the archive lacks. */
+  /**
+   * Copies some manifests, and the objects that they name and the archive lacks. It may stop early.
+   */
   @Since(6)
   record ArchiveRegions(Destination to, List<Wanted> regions) implements ArchiveRequest<Copies> {}
 
@@ -47,7 +49,7 @@ public sealed interface ArchiveRequest<R> extends StorageRequest.ForProcedure<R>
   /**
    * The listings that were written, in the order of the request.
    *
-   * @param partial these lack an object, and only spare the next try from copying the others
+   * @param partial for each unfinished region, what has been copied so far
    * @param missing why something could not be read from the disk nodes
    */
   @Since(6)

@@ -15,16 +15,18 @@ public sealed interface ArchivistRequest<R> extends Request<R> {
    * Makes the receiver the archivist for the next few seconds.
    *
    * @param keptFromMillis earlier checkpoints may be deleted
+   * @param mayLeaveGap false while another coordinator may still have the entries since the last
+   *     round
    */
   @Since(6)
-  record RunRounds(String history, long keptFromMillis) implements ArchivistRequest<Progress> {}
+  record RunRounds(String history, long keptFromMillis, boolean mayLeaveGap)
+      implements ArchivistRequest<Progress> {}
 
   /**
    * How the archivist is doing.
    *
    * @param index that of its catalog
    * @param publishedMillis the moment of the latest round that it has published, or 0
-   * @param isStuck whether it has given up, so that another coordinator should try
    */
   @Since(6)
   record Progress(
@@ -33,7 +35,17 @@ public sealed interface ArchivistRequest<R> extends Request<R> {
       List<String> otherClaims,
       String activity,
       @Nullable String error,
-      boolean isStuck) {}
+      Stance stance) {}
+
+  /** Whether the archivist has given up, so that another coordinator should try, and why. */
+  @Since(6)
+  enum Stance {
+    GOES_ON,
+    /** It cannot reach the folder or some node. */
+    IS_STUCK,
+    /** It reaches the folder, but has restarted or fallen behind since the last round. */
+    WOULD_LEAVE_GAP
+  }
 
   @Since(6)
   record FindPoint(String folder, Archived.Wish wish) implements ArchivistRequest<Archived.Point> {}

@@ -46,6 +46,7 @@ public final class Archivist {
   private @Nullable Rounds rounds;
   private long appointedAt;
   private long keptFromMillis;
+  private boolean mayLeaveGap;
   private @Nullable CompletableFuture<Capture> wanted;
 
   public Archivist(
@@ -83,6 +84,7 @@ public final class Archivist {
   /** The state has been replaced with a snapshot's. */
   public void skippedEntries() {
     recent.clear();
+    rounds = null;
   }
 
   public CompletableFuture<?> handle(ArchivistRequest<?> request) {
@@ -101,11 +103,14 @@ public final class Archivist {
 
   private ArchivistRequest.Progress appoint(ArchivistRequest.RunRounds request) {
     if (!isRunning(request.history())) {
-      return new ArchivistRequest.Progress(state().index(), 0, List.of(), "starting", null, false);
+      return new ArchivistRequest.Progress(
+          state().index(), 0, List.of(), "starting", null, ArchivistRequest.Stance.GOES_ON);
     }
     keptFromMillis = request.keptFromMillis();
+    mayLeaveGap = request.mayLeaveGap();
     Rounds present = rounds;
     if (present == null || !runs(present)) {
+
       present = new Rounds(this, archive());
       rounds = present;
       appointedAt = loop().nanoTime();
@@ -114,7 +119,7 @@ public final class Archivist {
     }
     appointedAt = loop().nanoTime();
     ArchivistRequest.Progress progress = present.progress();
-    if (progress.isStuck()) {
+    if (progress.stance() != ArchivistRequest.Stance.GOES_ON) {
       rounds = null;
     }
     return progress;
@@ -172,6 +177,10 @@ public final class Archivist {
 
   RecentEntries recent() {
     return recent;
+  }
+
+  boolean mayLeaveGap() {
+    return mayLeaveGap;
   }
 
   long keptFromMillis() {

@@ -9,12 +9,14 @@ import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.disk.backup.BackupFolder;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.ArchiveState;
 import io.tallow.wire.Codec;
 import io.tallow.wire.Done;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +33,7 @@ import java.util.stream.LongStream;
 record History(ArchiveFolder folder, String id) {
   private static final Pattern CHAIN =
       Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-([cg])");
+  private static final Pattern DRAFT = Pattern.compile("\\d{1,18}-\\d{10}-\\p{XDigit}+");
   private static final Pattern MARKER = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
 
   /**
@@ -207,6 +210,35 @@ record History(ArchiveFolder folder, String id) {
 
   CompletableFuture<Long> floor() {
     return folder.floor(id);
+  }
+
+  /** Notes some of what an unfinished round has copied. */
+  CompletableFuture<Done> writeDraft(long round, int number, ArchiveRequest.Copies copies) {
+    String name =
+        String.format(
+            Locale.ROOT, "%d-%010d-%x", round, number, files().loop().random().nextLong());
+    return files().write(ArchiveFolder.draftsOf(id) + "/" + name, Codec.encode(copies));
+  }
+
+  /** The oldest first. A damaged one only means that something is copied again. */
+  CompletableFuture<List<ArchiveRequest.Copies>> drafts(long round) {
+    String all = ArchiveFolder.draftsOf(id);
+    return files()
+        .list(all)
+        .thenCompose(names ->
+            Parallel.map(
+                files().loop(),
+                names.stream()
+                    .filter(name -> name.startsWith(round + "-"))
+                    .filter(DRAFT.asMatchPredicate())
+                    .sorted()
+                    .toList(),
+                name -> files().readIfSound(all + "/" + name)))
+        .thenApply(read ->
+            read.stream()
+                .flatMap(Optional::stream)
+                .map(bytes -> Codec.decode(bytes, ArchiveRequest.Copies.class))
+                .toList());
   }
 
   /** Encodes off the loop, since a catalog may be large. Gives the new file's name. */

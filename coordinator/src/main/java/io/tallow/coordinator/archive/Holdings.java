@@ -3,6 +3,7 @@ package io.tallow.coordinator.archive;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.ObjectName;
 import io.tallow.model.version.Since;
+import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.Archived.LogPiece;
 import io.tallow.wire.Archived.Place;
 import io.tallow.wire.Archived.Stored;
@@ -40,14 +41,11 @@ final class Holdings {
     image.ends.forEach(end -> ends.put(end.lease, end.entry));
   }
 
-  void add(Stored manifest) {
-    put(manifest);
-    newManifests.add(manifest);
-  }
-
-  /** No checkpoint can use the listing, but the next copy of the region can. */
-  void addPartial(Stored manifest) {
-    latest.put(manifest.regionId(), manifest.listing());
+  /** No checkpoint can use a partial listing, but the next copy of its region can. */
+  void add(ArchiveRequest.Copies copies) {
+    copies.whole().forEach(this::put);
+    newManifests.addAll(copies.whole());
+    copies.partial().forEach(each -> latest.put(each.regionId(), each.listing()));
   }
 
   void add(LogPiece piece) {
@@ -93,10 +91,6 @@ final class Holdings {
     return pieces.getOrDefault(lease, List.of()).stream()
         .filter(piece -> piece.firstEntry() < end && first < piece.endEntry())
         .toList();
-  }
-
-  boolean hasNewManifests() {
-    return !newManifests.isEmpty();
   }
 
   /** What has been added since they were loaded. */

@@ -238,6 +238,8 @@ final class Pruning {
                         ArchiveFolder.firstRoundIn(Long.parseLong(name) + 1) <= floor)))
         .thenCompose(
             _ -> deleteBelow(files, ArchiveFolder.floorsOf(history.id()), floor, Set.of(), false))
+        .thenCompose(
+            _ -> deleteBelow(files, ArchiveFolder.draftsOf(history.id()), floor, Set.of(), false))
         .thenCompose(_ -> history.allChains())
         .thenCompose(chains ->
             Parallel.inTurn(

@@ -31,12 +31,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +54,9 @@ final class RoundCopies {
   private final Capture checkpoint;
   private final List<Noted> entries;
   private final long round;
+  private final Map<Long, Long> parents = new HashMap<>();
+  private int regionsLeft;
+  private @Nullable String missing;
 
   /** {@code entries} are those since the last round, or none after a gap. */
   RoundCopies(
@@ -156,7 +158,7 @@ final class RoundCopies {
 
   /** Hidden regions are copied too, so that an UNDROP or a split costs nothing. */
   CompletableFuture<Done> copyObjects() {
-    Map<Long, Long> parents = new HashMap<>();
+
     Map<Long, List<Region>> lacking = new TreeMap<>();
     Stream.concat(
             entries.stream().flatMap(entry -> entry.regions().stream()),
@@ -168,41 +170,48 @@ final class RoundCopies {
             lacking.computeIfAbsent(region.id(), _ -> new ArrayList<>()).add(region);
           }
         });
-    Map<Long, List<Wanted>> byOwner = new TreeMap<>();
-    for (List<Region> versions : lacking.values()) {
-      byOwner
-          .computeIfAbsent(versions.getLast().lease(), _ -> new ArrayList<>())
-          .add(wanted(versions, parents));
-    }
-    List<Map.Entry<Long, List<Wanted>>> requests = new ArrayList<>();
-    byOwner.forEach((owner, regions) ->
-        regions.stream()
-            .gather(Gatherers.windowFixed(REGIONS_A_REQUEST))
-            .forEach(some -> requests.add(Map.entry(owner, some))));
+    List<List<List<Region>>> requests = new ArrayList<>();
+    lacking.values().stream()
+        .collect(
+            groupingBy(versions -> versions.getLast().lease(), TreeMap::new, Collectors.toList()))
+        .values()
+        .forEach(ofOwner ->
+            ofOwner.stream()
+                .gather(Gatherers.windowFixed(REGIONS_A_REQUEST))
+                .forEach(requests::add));
     // Otherwise the first owner's would all be under way at once, and no other's.
     Collections.shuffle(requests, archivist.loop().random());
-    List<String> missing = new ArrayList<>();
-    var left = new AtomicInteger(lacking.size());
-    rounds.madeProgress(progress(left.get()));
-    return Parallel.each(
-            archivist.loop(),
-            requests.iterator(),
-            some ->
-                ask(
-                        workerFor(some.getKey()),
-                        new ArchiveRequest.ArchiveRegions(
-                            rounds.destination(round), some.getValue()))
-                    .thenAccept(copies -> {
-                      copies.whole().forEach(holdings::add);
-                      copies.partial().forEach(holdings::addPartial);
-                      Optional.ofNullable(copies.missing()).ifPresent(missing::add);
-                      rounds.madeProgress(progress(left.addAndGet(-some.getValue().size())));
-                    }))
+    regionsLeft = lacking.size();
+    rounds.madeProgress(progress(regionsLeft));
+    return Parallel.each(archivist.loop(), requests.iterator(), this::copyRegions)
         .thenApply(done -> {
-          if (!missing.isEmpty()) {
-            throw new TallowException(ErrorCode.SERIALIZATION_FAILURE, missing.getFirst());
+          if (missing != null) {
+            throw new TallowException(ErrorCode.SERIALIZATION_FAILURE, missing);
           }
           return done;
+        });
+  }
+
+  /** Takes the versions of some regions of one owner, and asks until all are copied. */
+  private CompletableFuture<Done> copyRegions(List<List<Region>> regions) {
+    var request =
+        new ArchiveRequest.ArchiveRegions(
+            rounds.destination(round), regions.stream().map(this::wanted).toList());
+    return ask(workerFor(regions.getFirst().getLast().lease()), request)
+        .thenCompose(copies -> {
+          holdings.add(copies);
+          List<List<Region>> left =
+              regions.stream()
+                  .map(versions -> versions.stream().filter(this::isLacking).toList())
+                  .filter(versions -> !versions.isEmpty())
+                  .toList();
+          regionsLeft -= regions.size() - left.size();
+          rounds.madeProgress(progress(regionsLeft));
+          missing = missing != null ? missing : copies.missing();
+          boolean goesOn = !left.isEmpty() && copies.missing() == null;
+          CompletableFuture<Done> noted =
+              entries.isEmpty() ? rounds.noteDraft(round, copies) : completedFuture(Done.DONE);
+          return noted.thenCompose(done -> goesOn ? copyRegions(left) : completedFuture(done));
         });
   }
 
@@ -220,7 +229,7 @@ final class RoundCopies {
   }
 
   /** A disk node that the region has left may be the only one with an object that is pinned. */
-  private Wanted wanted(List<Region> versions, Map<Long, Long> parents) {
+  private Wanted wanted(List<Region> versions) {
     Region region = versions.getLast();
     ClusterState state = archivist.state();
     List<NodeIdentity> disks =
@@ -239,14 +248,14 @@ final class RoundCopies {
             .map(each -> requireNonNull(each.contents().manifest()))
             .distinct()
             .toList(),
-        earlierListing(region.id(), parents));
+        earlierListing(region.id()));
   }
 
   /** A child's own objects have later epochs than its parent's, so equal names mean equal bytes. */
-  private Archived.@Nullable Place earlierListing(long regionId, Map<Long, Long> parents) {
+  private Archived.@Nullable Place earlierListing(long regionId) {
     Archived.Place own = holdings.latestListing(regionId);
     Long parent = parents.get(regionId);
-    return own != null || parent == null ? own : earlierListing(parent, parents);
+    return own != null || parent == null ? own : earlierListing(parent);
   }
 
   /** Regions are spread evenly, so their owners are the first choice. Any storage node will do. */

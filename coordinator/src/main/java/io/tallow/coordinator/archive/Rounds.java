@@ -20,9 +20,11 @@ import io.tallow.wire.DiskRequest.Pin;
 import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,10 +73,13 @@ final class Rounds {
 
   private @Nullable Head head;
   private @Nullable Try present;
+  private boolean wouldLeaveGap;
   private boolean leavesGap;
+  private @Nullable String gapCause;
   private @Nullable Long missingSince;
   private long progressAt;
   private int failures;
+  private int drafts;
   private long publishedMillis;
   private List<String> otherClaims = List.of();
   private String activity = "starting";
@@ -98,17 +103,30 @@ final class Rounds {
         otherClaims,
         activity,
         error != null ? error : pruning.error(),
-        isStuck());
+        stance());
   }
 
   /**
-   * Another coordinator may reach what this one cannot. But it would also miss what the disk nodes
-   * have deleted, and would copy again all that a long round has copied so far.
+   * Another coordinator may reach what this one cannot, but not what the disk nodes have deleted.
    */
-  private boolean isStuck() {
-    return failures >= MOST_FAILURES
-        && missingSince == null
-        && !(leavesGap && holdings != null && holdings.hasNewManifests());
+  private ArchivistRequest.Stance stance() {
+    if (wouldLeaveGap) {
+      return ArchivistRequest.Stance.WOULD_LEAVE_GAP;
+    }
+    return failures >= MOST_FAILURES && missingSince == null
+        ? ArchivistRequest.Stance.IS_STUCK
+        : ArchivistRequest.Stance.GOES_ON;
+  }
+
+  /** Another coordinator may still have the entries that this one lacks. */
+  private boolean shouldGiveWay() {
+    Head last = archivist.archive().head();
+    return last != null
+        && !leavesGap
+        && continuesFrom() == 0
+        && !archivist.mayLeaveGap()
+        && TimeUnit.NANOSECONDS.toMillis(loop.wallNanos()) - last.millis()
+            < RecentEntries.KEPT_FOR.toMillis();
   }
 
   void run() {
@@ -119,8 +137,12 @@ final class Rounds {
     madeProgress("reaching the folder");
     completedFuture(Done.DONE)
         .thenCompose(_ -> checkClaim())
-        .thenCompose(_ -> resume())
-        .thenCompose(this::copy)
+        .thenCompose(_ -> {
+          wouldLeaveGap = shouldGiveWay();
+          return wouldLeaveGap
+              ? completedFuture(Done.DONE)
+              : resume().thenCompose(this::copy).thenApply(_ -> Done.DONE);
+        })
         .whenComplete((_, failure) -> {
           present = null;
           activity = "waiting for the next round";
@@ -146,9 +168,18 @@ final class Rounds {
     error = failure.getMessage();
     if (failure.code() == ErrorCode.SERIALIZATION_FAILURE) {
       missingSince = requireNonNullElse(missingSince, loop.nanoTime());
-      leavesGap |= loop.nanoTime() - missingSince > PATIENCE_WITH_LOSS.toNanos();
+      if (loop.nanoTime() - missingSince > PATIENCE_WITH_LOSS.toNanos()) {
+        leaveGap(failure);
+      }
     }
     return AFTER_FAILURE.after(++failures);
+  }
+
+  private void leaveGap(TallowException cause) {
+    if (!leavesGap) {
+      gapCause = cause.getMessage();
+    }
+    leavesGap = true;
   }
 
   /** A history's claim comes before all its files, and before it reads another's floor. */
@@ -187,13 +218,20 @@ final class Rounds {
     leavesGap = false;
     return publish()
         .thenCompose(_ -> latest != null ? load(latest) : borrow(archive.origin()))
+        .thenCombine(
+            history.drafts(nextRound()),
+            (loaded, found) -> {
+              found.forEach(loaded::add);
+              drafts = found.size();
+              return loaded;
+            })
         .exceptionally(failure -> {
           TallowException refusal = TallowException.of(failure);
           if (refusal.code().isTemporary() || !isPublished()) {
             throw refusal;
           }
           LOG.warn("Archiving everything anew: {}", refusal.getMessage());
-          leavesGap = true;
+          leaveGap(refusal);
           return new Holdings();
         })
         .thenApply(loaded -> {
@@ -346,12 +384,24 @@ final class Rounds {
         .exceptionally(failure -> {
           TallowException refusal = TallowException.of(failure);
           // Some of its checkpoints would lack records whose stamps are too high.
-          leavesGap |= refusal.code() == ErrorCode.INVALID_VALUE;
+          if (refusal.code() == ErrorCode.INVALID_VALUE) {
+            leaveGap(refusal);
+          }
           throw refusal;
         })
         .thenCompose(_ -> {
+          if (leavesGap && next.previousMillis() != 0) {
+            LOG.warn(
+                "The archive has a gap from {} to {}, since {}",
+                Instant.ofEpochMilli(next.previousMillis()),
+                Instant.ofEpochMilli(next.millis()),
+                gapCause != null
+                    ? gapCause
+                    : "this coordinator no longer had the changes of that time");
+          }
           head = next;
           leavesGap = false;
+          gapCause = null;
           holdings = new Holdings();
           holdings.load(needed);
           return publish();
@@ -371,6 +421,11 @@ final class Rounds {
     boolean willLeaveGap = attempt.hasLogs && now - attempt.began > longest;
     return new Pin(
         Pin.Holder.ARCHIVE, willLeaveGap ? Pin.NOTHING : attempt.logsFrom, attempt.objectsFrom);
+  }
+
+  /** A round after a gap may take hours, so the next archivist must find what it has copied. */
+  CompletableFuture<Done> noteDraft(long round, ArchiveRequest.Copies copies) {
+    return history.writeDraft(round, drafts++, copies);
   }
 
   ArchiveRequest.Destination destination(long round) {

@@ -12,7 +12,9 @@ import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Reports;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,8 @@ final class ArchiveKeeper {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int MOST_STRIKES = 3;
   private static final ArchivistRequest.Progress UNKNOWN =
-      new ArchivistRequest.Progress(0, 0, List.of(), "starting", null, false);
+      new ArchivistRequest.Progress(
+          0, 0, List.of(), "starting", null, ArchivistRequest.Stance.GOES_ON);
 
   private final Workspace workspace;
   private boolean isAwake;
@@ -34,8 +37,15 @@ final class ArchiveKeeper {
   private long publishedMillis;
   private @Nullable String error;
 
-  /** It is passed over for as long as there is another. */
-  private @Nullable String failing;
+  private @Nullable String follower;
+
+  /** The coordinators that have given up or fallen silent since the last round. */
+  private final Set<String> failed = new HashSet<>();
+
+  /** Whether one of those would have left a gap. It may do so once all the others have tried. */
+  private boolean hasOneDeclined;
+
+  private boolean mayLeaveGap;
 
   private long indexAtLastCall;
   private int strikes;
@@ -70,36 +80,62 @@ final class ArchiveKeeper {
       publishedMillis = 0;
     }
     workspace.changeAtLeisure(new Change.CheckpointTaken());
-    List<NodeIdentity> helpers = new ArchiveCalls(workspace.context()).helpers();
-    NodeIdentity archivist =
-        helpers.stream()
-            .filter(each -> !each.name().equals(failing))
-            .findFirst()
-            .orElse(helpers.getFirst());
+    NodeIdentity chosen = choose();
     long expected = indexAtLastCall;
     indexAtLastCall = workspace.committed().cluster().index();
     workspace
         .term()
         .call(
-            archivist.address(),
-            new ArchivistRequest.RunRounds(history, keptFromMillis(archive)),
+            chosen.address(),
+            new ArchivistRequest.RunRounds(history, keptFromMillis(archive), mayLeaveGap),
             PERIOD,
             (reply, _) -> {
               if (reply != null && archive.history().equals(history)) {
-                // A new archivist has no error until it has tried.
-                error =
-                    reply.error() != null || reply.publishedMillis() > publishedMillis
-                        ? reply.error()
-                        : error;
-                progress = reply;
-                publishedMillis = Math.max(publishedMillis, reply.publishedMillis());
+                note(reply);
               }
               strikes = reply == null || reply.index() < expected ? strikes + 1 : 0;
-              if (strikes >= MOST_STRIKES || (reply != null && reply.isStuck())) {
+              if (strikes >= MOST_STRIKES
+                  || (reply != null && reply.stance() != ArchivistRequest.Stance.GOES_ON)) {
                 strikes = 0;
-                failing = archivist.name();
+                failed.add(chosen.name());
               }
             });
+  }
+
+  /** A follower keeps the work while it can do it. The leader itself comes last. */
+  private NodeIdentity choose() {
+    List<NodeIdentity> all = new ArchiveCalls(workspace.context()).helpers();
+    if (all.stream().allMatch(each -> failed.contains(each.name()))) {
+      failed.clear();
+      mayLeaveGap = hasOneDeclined;
+      hasOneDeclined = false;
+    }
+    List<NodeIdentity> left = all.stream().filter(each -> !failed.contains(each.name())).toList();
+    NodeIdentity chosen =
+        left.stream()
+            .filter(each -> each.name().equals(follower))
+            .findAny()
+            .orElse(left.getFirst());
+    follower = chosen.equals(all.getLast()) ? null : chosen.name();
+    return chosen;
+  }
+
+  private void note(ArchivistRequest.Progress reply) {
+    progress = reply;
+    if (reply.publishedMillis() > publishedMillis) {
+      publishedMillis = reply.publishedMillis();
+      failed.clear();
+      mayLeaveGap = false;
+      hasOneDeclined = false;
+      error = null;
+    }
+    if (reply.stance() == ArchivistRequest.Stance.WOULD_LEAVE_GAP && !hasOneDeclined) {
+      // The folder can be reached now, so those that failed earlier get another turn.
+      hasOneDeclined = true;
+      failed.clear();
+    }
+    // A new archivist has no error until it has tried.
+    error = reply.error() != null ? reply.error() : error;
   }
 
   /** A clock that leaps ahead must not delete the archive, so a leap counts only after as long. */

@@ -5,6 +5,7 @@ import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.PackedCatalog;
 import io.tallow.model.version.Tagged;
+import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.Archived;
 import io.tallow.wire.Request;
 import io.tallow.wire.layout.Replies;
@@ -40,7 +41,8 @@ final class TagListing {
             BackupIndex.TableCopy.class,
             SplitNote.class,
             Round.class,
-            Archived.Listing.class)
+            Archived.Listing.class,
+            ArchiveRequest.Copies.class)
         .forEach(stored::visit);
     var sent = new TagListing("sent");
     sent.visit(Request.class);

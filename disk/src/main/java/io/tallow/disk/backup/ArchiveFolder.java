@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
  * histories/HISTORY/files/HUNDRED/ROUND-RANDOM
  * histories/HISTORY/chains/CHAIN/MARKER
  * histories/HISTORY/floors/ROUND
+ * histories/HISTORY/drafts/ROUND-NUMBER-RANDOM
  * </pre>
  */
 public record ArchiveFolder(BackupFolder files) {
@@ -101,6 +102,10 @@ public record ArchiveFolder(BackupFolder files) {
 
   public static String chainsOf(String history) {
     return HISTORIES + "/" + history + "/chains";
+  }
+
+  public static String draftsOf(String history) {
+    return HISTORIES + "/" + history + "/drafts";
   }
 
   public static String floorsOf(String history) {

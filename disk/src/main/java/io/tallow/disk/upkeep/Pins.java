@@ -4,8 +4,10 @@ import io.tallow.disk.io.DiskCondition;
 import io.tallow.wire.DiskRequest.Pin;
 import io.tallow.wire.runtime.Loop;
 import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import org.slf4j.LoggerFactory;
 
 /**
  * Says which deletions this node puts off, so that checkpoints can be copied. No safety rests on
@@ -45,16 +47,28 @@ final class Pins {
   }
 
   private long lowest(ToLongFunction<Pin> stamp) {
-    // Deleting frees room, which must not begin a pin again.
-    held.replaceAll((_, each) ->
-        condition.freeBytes() < each.leastFreeBytes
-            ? new Held(each.pin, each.askedAt, Long.MAX_VALUE)
-            : each);
+    held.replaceAll((_, each) -> isTooCostly(each) ? giveUp(each) : each);
     return held.values().stream()
         .filter(each -> loop.nanoTime() - each.askedAt < Pin.LASTS.toNanos())
         .filter(each -> each.leastFreeBytes != Long.MAX_VALUE && condition.hasRoomToSpare(0))
         .mapToLong(each -> stamp.applyAsLong(each.pin))
         .min()
         .orElse(Pin.NOTHING);
+  }
+
+  private boolean isTooCostly(Held each) {
+    return each.pin.objectsFrom() != Pin.NOTHING
+        && loop.nanoTime() - each.askedAt < Pin.LASTS.toNanos()
+        && each.leastFreeBytes != Long.MAX_VALUE
+        && condition.freeBytes() < each.leastFreeBytes;
+  }
+
+  /** Deleting frees room, which must not begin the pin again. */
+  private static Held giveUp(Held each) {
+    LoggerFactory.getLogger(Pins.class)
+        .warn(
+            "A sixteenth of the free room has gone, so deletions no longer wait for the {}",
+            each.pin.holder().name().toLowerCase(Locale.ROOT));
+    return new Held(each.pin, each.askedAt, Long.MAX_VALUE);
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.storage.backup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.disk.backup.ArchiveFolder;
@@ -18,9 +19,11 @@ import io.tallow.wire.Done;
 import io.tallow.wire.Placement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,9 @@ import org.slf4j.LoggerFactory;
  */
 final class ArchivedObjects {
   private static final int REGIONS_AT_ONCE = 16;
+
+  /** A failure loses the work of one request, and a first round may have terabytes to copy. */
+  private static final int MOST_FILES = 32;
 
   private record Key(long regionId, ObjectName name) {}
 
@@ -69,7 +75,7 @@ final class ArchivedObjects {
                   some.stream().map(this::survey).toArray(CompletableFuture<?>[]::new)));
     }
     return surveyed
-        .thenCompose(_ -> packObjects(List.copyOf(lacking)))
+        .thenCompose(_ -> packObjects(List.copyOf(lacking), MOST_FILES))
         .thenCompose(_ -> packListings());
   }
 
@@ -162,8 +168,8 @@ final class ArchivedObjects {
     }
   }
 
-  private CompletableFuture<Done> packObjects(List<Lacking> objects) {
-    if (objects.isEmpty()) {
+  private CompletableFuture<Done> packObjects(List<Lacking> objects, int filesLeft) {
+    if (objects.isEmpty() || filesLeft == 0) {
       return completedFuture(Done.DONE);
     }
     List<Filling> tries = new ArrayList<>();
@@ -180,33 +186,49 @@ final class ArchivedObjects {
                     : folder.files().write(tries.getLast().file, parcel))
         .thenCompose(_ -> {
           places.putAll(tries.getLast().added);
-          return packObjects(objects.subList(tries.getLast().taken, objects.size()));
+          return packObjects(objects.subList(tries.getLast().taken, objects.size()), filesLeft - 1);
         });
   }
 
   private CompletableFuture<Copies> packListings() {
     var pack = new Pack(folder.newFile(to.history(), to.round()));
     List<Archived.Stored> whole = new ArrayList<>();
-    List<Archived.Stored> partial = new ArrayList<>();
+    Map<Long, Key> unfinished = new LinkedHashMap<>();
     for (Opened each : opened) {
-      List<Archived.Item> items = new ArrayList<>();
-      boolean isWhole = true;
-      for (Key key : keysOf(each).toList()) {
-        Place place = places.get(key);
-        if (place != null) {
-          items.add(new Archived.Item(key.name, place));
-        } else if (!each.objects.dispensable().contains(key.name)) {
-          isWhole = false;
-          missing = unreadable.get(key);
-        }
+      List<Key> absent =
+          keysOf(each)
+              .filter(key -> !places.containsKey(key))
+              .filter(key ->
+                  !(unreadable.containsKey(key) && each.objects.dispensable().contains(key.name)))
+              .toList();
+      if (absent.isEmpty()) {
+        whole.add(list(each.manifest, keysOf(each), pack));
+      } else {
+        unfinished.put(each.manifest.regionId, each.manifest);
+        absent.stream().map(unreadable::get).filter(Objects::nonNull).forEach(why -> missing = why);
       }
-      Place listing = pack.add(Codec.encode(new Archived.Listing(items)));
-      (isWhole ? whole : partial)
-          .add(new Archived.Stored(each.manifest.regionId, each.manifest.name, listing));
     }
+    List<Archived.Stored> partial = new ArrayList<>();
+    unfinished.forEach((regionId, manifest) -> {
+      Stream<Key> ofAllItsManifests =
+          opened.stream()
+              .filter(each -> each.manifest.regionId == regionId)
+              .flatMap(ArchivedObjects::keysOf);
+      partial.add(list(manifest, ofAllItsManifests.distinct(), pack));
+    });
     var copies = new Copies(whole, partial, missing);
     return opened.isEmpty()
         ? completedFuture(copies)
         : folder.files().write(pack.file(), pack.toBytes()).thenApply(_ -> copies);
+  }
+
+  private Archived.Stored list(Key manifest, Stream<Key> objects, Pack pack) {
+    List<Archived.Item> items =
+        objects
+            .filter(places::containsKey)
+            .map(key -> new Archived.Item(key.name, requireNonNull(places.get(key))))
+            .toList();
+    return new Archived.Stored(
+        manifest.regionId, manifest.name, pack.add(Codec.encode(new Archived.Listing(items))));
   }
 }

@@ -1,5 +1,7 @@
 package io.tallow.coordinator.leader;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.coordinator.consensus.Term;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Spreads {
   /** With fewer, the extra hop saves too little. */
   private static final int FEWEST_CALLS = 3;
+
+  /** The leader calls so many deputies itself, since each hop may wait for a busy host. */
+  private static final int MOST_CELLS_CALLED = 4;
 
   /** A call to one owner. Exactly one of its two endings is reported. */
   interface Errand {
@@ -57,15 +62,23 @@ final class Spreads {
       errands.forEach(Errand::makeDirectly);
       return;
     }
-    Map<Integer, List<Delivery>> byCell = new TreeMap<>();
-    for (Errand errand : errands) {
-      byCell.computeIfAbsent(errand.cell(), _ -> new ArrayList<>()).add(errand.delivery());
+    Map<Integer, List<Errand>> byCell =
+        errands.stream().collect(groupingBy(Errand::cell, TreeMap::new, toList()));
+    if (byCell.size() <= MOST_CELLS_CALLED) {
+      byCell.forEach((cell, own) ->
+          new Sent(cell, own).start(new Spread(index, notices, deliveries(own), List.of())));
+      return;
     }
     int cell = errands.get(term.random().nextInt(errands.size())).cell();
-    List<Delivery> own = requireNonNull(byCell.remove(cell));
+    List<Delivery> own = deliveries(requireNonNull(byCell.remove(cell)));
     List<Branch> branches = new ArrayList<>();
-    byCell.forEach((other, theirs) -> branches.add(new Branch(deputyOf(other).address(), theirs)));
+    byCell.forEach(
+        (other, theirs) -> branches.add(new Branch(deputyOf(other).address(), deliveries(theirs))));
     new Sent(cell, errands).start(new Spread(index, notices, own, branches));
+  }
+
+  private static List<Delivery> deliveries(List<Errand> errands) {
+    return errands.stream().map(Errand::delivery).toList();
   }
 
   private NodeIdentity deputyOf(int cell) {

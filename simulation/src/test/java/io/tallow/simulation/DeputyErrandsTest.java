@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -48,16 +49,20 @@ final class DeputyErrandsTest {
 
   /** The table {@code wide} has owners in both. */
   private void startTwoCells() {
-    stage = new Stage(1, Duration.ofSeconds(5));
-    for (int host = 5; host <= 26; host++) {
+    start(26, true);
+    assertThat(deputiesOfOwners()).hasSize(2).doesNotContainNull();
+  }
+
+  private void start(int hosts, boolean spreadsAlways) {
+    stage = new Stage(1, Duration.ofSeconds(5), cluster -> cluster.deputiesAlways = spreadsAlways);
+    for (int host = 5; host <= hosts; host++) {
       stage.cluster.addNode("disk-" + host, Role.DISK, "host-" + host);
       stage.cluster.addNode("storage-" + host, Role.STORAGE, "host-" + host);
     }
     stage.slowLoad(Duration.ofMillis(400));
     stage.world.runFor(Duration.ofSeconds(3));
-    stage.await(stage.change(Stage.createTable("wide", 26)));
+    stage.await(stage.change(Stage.createTable("wide", hosts)));
     stage.world.runFor(Duration.ofSeconds(2));
-    assertThat(deputiesOfOwners()).hasSize(2).doesNotContainNull();
   }
 
   private List<Machine> deputiesOfOwners() {
@@ -118,6 +123,30 @@ final class DeputyErrandsTest {
     assertThat(spreads).as("a mark and a version, for two cells").hasSize(4);
     assertThat(elsewhere.stream().filter(StorageRequest.ApplyTables.class::isInstance))
         .hasSize(spreads.stream().mapToInt(spread -> spread.deliveries().size()).sum());
+  }
+
+  @Test
+  void theLeaderCallsOwnersItselfUntilChangesComeTooFast() {
+    start(60, false);
+    stage.stopLoad();
+    List<String> tables = IntStream.range(0, 10).mapToObj(i -> "table_" + i).toList();
+    tables.forEach(name -> stage.await(stage.change(Stage.createTable(name, 60))));
+    List<Request<?>> requests = new ArrayList<>();
+    stage.world.links().observeWith((_, request, _, _) -> requests.add(request));
+
+    timeToChange();
+    assertThat(requests).noneMatch(DeputyRequest.Spread.class::isInstance);
+
+    for (int i = 0;
+        i < 1000 && requests.stream().noneMatch(DeputyRequest.Spread.class::isInstance);
+        i++) {
+      requests.clear();
+      var add = new AlterAction.AddColumn(Stage.field("added_" + columns++), false);
+      stage.change(
+          new SchemaChange.AlterTable(Stage.DATABASE, tables.get(i % 10), List.of(add), false));
+      stage.world.runFor(Duration.ofMillis(2));
+    }
+    assertThat(requests).anyMatch(DeputyRequest.Spread.class::isInstance);
   }
 
   @ParameterizedTest

@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A <em>round</em> makes one call to each owner, about the regions whose own orders that owner
  * has already confirmed. Nothing is logged for those that confirm again. Any other region gets new
  * orders of its own, which the {@link Reconciler} repeats for as long as it takes. One change then
- * ends the round. A new leader begins unfinished rounds again. Where there are deputies, they make
- * the calls ({@link Spreads}).
+ * ends the round. A new leader begins unfinished rounds again. Deputies may make the calls ({@link
+ * Spreads}).
  */
 final class TableRounds {
   /** Every deputy that a spread reaches is sent all its tables. */
@@ -181,7 +181,7 @@ final class TableRounds {
   TableRounds(Workspace workspace, Deputies deputies) {
     this.workspace = workspace;
     committed = workspace.committed().cluster();
-    spreads = new Spreads(workspace.term(), deputies);
+    spreads = new Spreads(workspace, deputies);
     owners = new TopologyMemo<>(committed, IdTable::new);
   }
 

@@ -18,6 +18,7 @@ final class MemoryFolder implements RegionObjects {
   final AtomicLong bytesRead = new AtomicLong();
   final AtomicLong bytesWritten = new AtomicLong();
 
+  boolean takesSmallPages = true;
   private final AtomicLong nextSequence = new AtomicLong();
   private final Executor answers;
 
@@ -45,6 +46,11 @@ final class MemoryFolder implements RegionObjects {
     objects.put(name, bytes);
     bytesWritten.addAndGet(bytes.length);
     return CompletableFuture.supplyAsync(() -> name, answers);
+  }
+
+  @Override
+  public boolean takesSmallPages() {
+    return takesSmallPages;
   }
 
   void takeOver(MemoryFolder other) {

@@ -292,10 +292,10 @@ public final class Manifest {
     return Stream.concat(digest.stream(), later.stream()).toList();
   }
 
-  /** Returns a measure of the time that reading some objects takes: each costs a page at least. */
+  /** Returns a measure of the time that reading some objects takes: each costs a read at least. */
   public static long costOf(List<StoredObject> objects) {
     return objects.stream()
-        .mapToLong(each -> each.summary().bytes() + StoredObject.PAGE_BYTES)
+        .mapToLong(each -> each.summary().bytes() + StoredObject.LARGE_PAGE_BYTES)
         .sum();
   }
 

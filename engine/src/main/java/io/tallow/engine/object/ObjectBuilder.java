@@ -12,7 +12,12 @@ public final class ObjectBuilder {
   private final List<byte[]> pages = new ArrayList<>();
   private final IntArrayList pageOffsets = IntArrayList.of(0);
   private final List<Stripe> stripes = new ArrayList<>();
+  private final int pageBytes;
   private long textBytes;
+
+  ObjectBuilder(boolean hasSmallPages) {
+    pageBytes = hasSmallPages ? StoredObject.SMALL_PAGE_BYTES : StoredObject.LARGE_PAGE_BYTES;
+  }
 
   /** A whole object that has no name yet. Its frames are its pages and then its index. */
   public record Built(List<byte[]> frames, ObjectIndex index, ObjectSummary summary) {
@@ -42,7 +47,7 @@ public final class ObjectBuilder {
       places[block * 3 + 1] = page.size();
       page.put(blocks.get(block));
       places[block * 3 + 2] = page.size();
-      if (page.size() >= StoredObject.PAGE_BYTES) {
+      if (page.size() >= pageBytes) {
         closePage();
       }
     }

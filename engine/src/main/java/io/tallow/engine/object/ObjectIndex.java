@@ -1,5 +1,6 @@
 package io.tallow.engine.object;
 
+import io.tallow.model.ObjectPart;
 import io.tallow.engine.series.Selection;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
@@ -33,13 +34,21 @@ public record ObjectIndex(int[] pageOffsets, List<Stripe> stripes) {
     return pageOffsets[page + 1] - pageOffsets[page];
   }
 
-  /** Returns the size of the pages that reading some fields of a stripe needs. */
+  /** Returns about what is read in vain between two pages. The earlier one may be -1 for none. */
+  int gapBetween(int earlier, int page) {
+    return earlier < 0
+        ? 0
+        : Math.min(pageOffsets[page] - pageOffsets[earlier + 1], ObjectPart.WIDEST_GAP);
+  }
+
+  /** Returns about how much is read for some fields of a stripe. */
   public long pageBytesOf(Stripe stripe, int[] fields) {
     int page = stripe.page(0);
     long bytes = pageBytes(page);
     for (int field : fields) {
       int block = stripe.blockOf(field);
       if (block >= 0 && stripe.page(block) != page) {
+        bytes += gapBetween(page, stripe.page(block));
         page = stripe.page(block);
         bytes += pageBytes(page);
       }

@@ -1,5 +1,7 @@
 package io.tallow.engine.object;
 
+import org.jspecify.annotations.Nullable;
+import io.tallow.model.ObjectPart;
 import io.tallow.model.ObjectName;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,6 +23,16 @@ public interface RegionObjects {
 
   /** A length of -1 reads to the end. */
   CompletableFuture<byte[]> read(ObjectName name, int offset, int length);
+
+  /** Returns a part if it is in memory, outside the engine's cache. */
+  default byte @Nullable [] held(ObjectPart part) {
+    return null;
+  }
+
+  /** Whether new objects may have small pages, which only builds of cluster version 6 can read. */
+  default boolean takesSmallPages() {
+    return false;
+  }
 
   /** Stores an object durably under a fresh name. */
   CompletableFuture<ObjectName> write(byte[] bytes);

@@ -43,6 +43,7 @@ public final class RunWriter {
 
   private final int objectBytes;
   private final Effort effort;
+  private final boolean hasSmallPages;
   private final FieldBlockWriter.Encoders encoders;
   private final Samples numbers = new Samples(Samples.Holds.NUMBERS);
   private final Samples texts = new Samples(Samples.Holds.TEXTS);
@@ -54,7 +55,7 @@ public final class RunWriter {
   private int[] fields = {};
   private FieldBlockWriter[] fieldBlocks = {};
   private byte[] windowsAsDoubles = {};
-  private ObjectBuilder object = new ObjectBuilder();
+  private ObjectBuilder object;
   private long[] relativeTimes = {};
   private @Nullable Extent stripe;
   private long baseTime;
@@ -81,7 +82,9 @@ public final class RunWriter {
   private int pieceRows;
 
   /** Takes the size at which an object ends. */
-  public RunWriter(int objectBytes, Effort effort) {
+  public RunWriter(int objectBytes, boolean hasSmallPages, Effort effort) {
+    this.hasSmallPages = hasSmallPages;
+    object = new ObjectBuilder(hasSmallPages);
     encoders = new FieldBlockWriter.Encoders(effort);
     this.objectBytes = objectBytes;
     this.effort = effort;
@@ -309,7 +312,7 @@ public final class RunWriter {
   private void endObject() {
     finished.add(object.build());
     weight = 0;
-    object = new ObjectBuilder();
+    object = new ObjectBuilder(hasSmallPages);
     // Each field would otherwise keep room for the largest block that it ever had.
     startBlocks();
   }

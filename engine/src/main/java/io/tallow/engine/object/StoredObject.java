@@ -17,8 +17,10 @@ import java.util.stream.Stream;
 
 /** An object that a manifest lists. Its index and pages are read when first needed. */
 public final class StoredObject {
-  /** A page is closed by the first block that takes it past this size. */
-  static final int PAGE_BYTES = 64 << 10;
+  /** A page is closed by the first block that takes it past one of these sizes. */
+  static final int SMALL_PAGE_BYTES = 8 << 10;
+
+  static final int LARGE_PAGE_BYTES = 64 << 10;
 
   private final ObjectName name;
   private final ObjectSummary summary;
@@ -62,7 +64,7 @@ public final class StoredObject {
   }
 
   private int mostPages() {
-    return summary.indexOffset() / PAGE_BYTES + 1;
+    return summary.indexOffset() / SMALL_PAGE_BYTES + 1;
   }
 
   private long pageKey(int page) {
@@ -127,7 +129,7 @@ public final class StoredObject {
     public long heapBytes() {
       long bytes = CURSOR_BYTES + CURSOR_BYTES_PER_FIELD * selection.fields().length;
       for (int page = needed.nextSetBit(0); page >= 0; page = needed.nextSetBit(page + 1)) {
-        bytes += index.pageBytes(page);
+        bytes += index.pageBytes(page) + index.gapBetween(needed.previousSetBit(page - 1), page);
       }
       return bytes;
     }
@@ -142,26 +144,34 @@ public final class StoredObject {
                 cursor, selection, masks.stream().map(Corrections.Applied::mask).toList());
       }
       CompletableFuture<SeriesSource> ready = completedFuture(cursor);
+      PageReads reads = null;
       for (int page = needed.nextSetBit(0); page >= 0; page = needed.nextSetBit(page + 1)) {
         if (cache.find(pageKey(page)) instanceof byte[] bytes) {
           pages[page] = bytes;
         } else {
           int missing = page;
+          reads = reads == null ? new PageReads(folder) : reads;
           CompletableFuture<?> read =
-              read(index, page, keep).thenAccept(bytes -> pages[missing] = bytes);
+              read(index, page, keep, reads).thenAccept(bytes -> pages[missing] = bytes);
           ready = ready.thenCombine(read, (source, _) -> source);
         }
+      }
+      if (reads != null) {
+        reads.send();
       }
       return ready;
     }
   }
 
-  private CompletableFuture<byte[]> read(ObjectIndex index, int page, boolean keep) {
-    int from = index.pageOffsets()[page];
-    int to = index.pageOffsets()[page + 1];
+  private CompletableFuture<byte[]> read(ObjectIndex index, int page, boolean keep, PageReads reads) {
+    ObjectPart part = partOf(index, page);
     return keep
-        ? cache.load(pageKey(page), () -> frame(from, to)).thenApply(byte[].class::cast)
-        : frame(from, to);
+        ? cache.load(pageKey(page), () -> reads.add(part)).thenApply(byte[].class::cast)
+        : reads.add(part);
+  }
+
+  private ObjectPart partOf(ObjectIndex index, int page) {
+    return new ObjectPart(name, index.pageOffsets()[page], index.pageBytes(page));
   }
 
   private CompletableFuture<byte[]> frame(int from, int to) {
@@ -170,22 +180,29 @@ public final class StoredObject {
         .thenApply(bytes -> Frames.checked(bytes, name, Frames.FIRST_VERSION));
   }
 
-  /** Caches what a scan would read, a page at a time, for as long as that is wanted. */
+  /** Caches what a scan would read, a read at a time, for as long as that is wanted. */
   public CompletableFuture<Boolean> warm(long minTime, BitSet fields, BooleanSupplier wanted) {
     return index().thenCompose(index -> warm(index, pagesFor(index, minTime, fields), 0, wanted));
   }
 
   private CompletableFuture<Boolean> warm(
       ObjectIndex index, BitSet pages, int fromPage, BooleanSupplier wanted) {
-    for (int page = pages.nextSetBit(fromPage);
-        page >= 0 && wanted.getAsBoolean();
+    var reads = new PageReads(folder);
+    List<CompletableFuture<?>> loads = new ArrayList<>();
+    int page = pages.nextSetBit(fromPage);
+    for (long bytes = 0;
+        page >= 0 && bytes < ObjectPart.MOST_BYTES_A_READ && wanted.getAsBoolean();
         page = pages.nextSetBit(page + 1)) {
       if (cache.find(pageKey(page)) == null) {
-        int next = page + 1;
-        return read(index, page, true).thenCompose(_ -> warm(index, pages, next, wanted));
+        bytes += index.pageBytes(page);
+        loads.add(read(index, page, true, reads));
       }
     }
-    return completedFuture(true);
+    reads.send();
+    int next = page;
+    return CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ ->
+            next < 0 || loads.isEmpty() ? completedFuture(true) : warm(index, pages, next, wanted));
   }
 
   /** Gives its room in the cache back. It can still be read. */
@@ -211,8 +228,7 @@ public final class StoredObject {
   public List<ObjectPart> partsFor(ObjectIndex index, long minTime, BitSet fields) {
     List<ObjectPart> parts = new ArrayList<>();
     pagesFor(index, minTime, fields).stream()
-        .forEach(page ->
-            parts.add(new ObjectPart(name, index.pageOffsets()[page], index.pageBytes(page))));
+        .forEach(page -> parts.add(partOf(index, page)));
     parts.add(new ObjectPart(name, summary.indexOffset(), summary.bytes() - summary.indexOffset()));
     return parts;
   }

@@ -17,6 +17,9 @@ public enum Feature {
   /** A row batch holds a widened 32-bit float in four bytes. */
   FLOAT_CELLS(6),
 
+  /** Objects have pages of 8 KB, for which 0.5.1 sets too few keys aside in its cache. */
+  SMALL_PAGES(6),
+
   /** A table records that it took its TTL from its database. */
   INHERITED_TTL(6),
 

@@ -120,20 +120,20 @@ final class Fetcher {
     return fetchParts(inheritance);
   }
 
-  private boolean hasRoomFor(List<ObjectPart> parts, int length) {
+  private boolean hasRoomFor(List<ObjectPart> parts) {
     return Inheritance.isReadByOpening(parts.getFirst())
         ? memory.hasRoomFor(0)
-        : memory.hasRoomForParts(length);
+        : memory.hasRoomForParts(parts.stream().mapToInt(ObjectPart::length).sum());
   }
 
   private CompletableFuture<Boolean> fetchParts(Inheritance inheritance) {
     Briefing.Hot hot = inheritance.hot();
     List<ObjectPart> parts = inheritance.nextRead();
-    int length = parts.stream().mapToInt(ObjectPart::length).sum();
-    if (hot == null || parts.isEmpty() || !hasRoomFor(parts, length)) {
+    if (hot == null || parts.isEmpty() || !hasRoomFor(parts)) {
       return completedFuture(false);
     }
     ObjectPart first = parts.getFirst();
+    int length = parts.getLast().end() - first.offset();
     return objects
         .get(hot.placement(), inheritance.regionId, first.name(), first.offset(), length)
         .thenApply(bytes -> {

@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * they are all here the region is opened, and the log goes into its {@link Follower}.
  */
 final class Inheritance {
-  private static final int MOST_BYTES_A_READ = 256 << 10;
-
   /** About a millisecond's work. */
   private static final int MOST_BYTES_A_STEP = 256 << 10;
 
@@ -201,13 +199,11 @@ final class Inheritance {
   /** Returns the first missing part, and those behind it that the same read can bring. */
   List<ObjectPart> nextRead() {
     List<ObjectPart> parts = new ArrayList<>();
-    long bytes = 0;
     for (ObjectPart part : missing) {
-      if (!parts.isEmpty() && (!part.follows(parts.getLast()) || bytes >= MOST_BYTES_A_READ)) {
+      if (!parts.isEmpty() && !part.joins(parts.getFirst(), parts.getLast())) {
         break;
       }
       parts.add(part);
-      bytes += part.length();
     }
     return parts;
   }

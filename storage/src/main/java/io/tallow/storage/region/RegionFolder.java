@@ -1,5 +1,6 @@
 package io.tallow.storage.region;
 
+import io.tallow.model.version.Feature;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -27,6 +28,7 @@ public final class RegionFolder implements RegionObjects {
   private Placement placement;
   private Placement rewritePlacement;
   private boolean rewriteFreesRoom;
+  private volatile boolean takesSmallPages;
   private @Nullable ObjectName manifest;
   private final Map<ObjectName, CompletableFuture<?>> puts = new TreeMap<>();
   private long nextSequence;
@@ -71,6 +73,7 @@ public final class RegionFolder implements RegionObjects {
   /** Fixes the placement that all of a rewrite's objects go to, and returns its version (S14). */
   public long beginRewrite(boolean onlyFreesRoom) {
     rewriteFreesRoom = onlyFreesRoom;
+    takesSmallPages = services.coordinator().isOn(Feature.SMALL_PAGES);
     rewritePlacement = placement;
     firstOfRewrite = nextSequence;
     return placement.version();
@@ -118,10 +121,20 @@ public final class RegionFolder implements RegionObjects {
 
   @Override
   public CompletableFuture<byte[]> read(ObjectName name, int offset, int length) {
-    byte[] held = inherited.get(new ObjectPart(name, offset, length));
+    byte[] held = held(new ObjectPart(name, offset, length));
     return held != null
         ? CompletableFuture.completedFuture(held)
         : onLoop(() -> services.objects().get(placement, regionId, name, offset, length));
+  }
+
+  @Override
+  public byte @Nullable [] held(ObjectPart part) {
+    return inherited.get(part);
+  }
+
+  @Override
+  public boolean takesSmallPages() {
+    return takesSmallPages;
   }
 
   @Override

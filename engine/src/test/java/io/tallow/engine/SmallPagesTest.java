@@ -62,7 +62,10 @@ class SmallPagesTest {
     var answer =
         region.query(ScanPlan.of(SCHEMA, 0, Long.MAX_VALUE, List.of(), null, null, output));
     return new Cost(
-        answer, region.folder.reads.get(), region.folder.bytesRead.get(), region.engine.cachedBytes());
+        answer,
+        region.folder.reads.get(),
+        region.folder.bytesRead.get(),
+        region.engine.cachedBytes());
   }
 
   private static TestRegion hour(boolean hasSmallPages) {
@@ -74,7 +77,8 @@ class SmallPagesTest {
       for (int turbine = 0; turbine < 100; turbine++) {
         var row = new RowBuilder();
         row.tag(1, "t" + turbine);
-        IntStream.range(0, FIELDS).forEach(field -> row.integerField(2 + field, random.nextInt(200)));
+        IntStream.range(0, FIELDS)
+            .forEach(field -> row.integerField(2 + field, random.nextInt(200)));
         batch.append(row, round * PERIOD);
       }
       region.apply(batch.toBytes());

@@ -1,7 +1,7 @@
 package io.tallow.engine.object;
 
-import io.tallow.model.ObjectPart;
 import io.tallow.engine.series.Selection;
+import io.tallow.model.ObjectPart;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.tallow.engine.object;
 
-import org.jspecify.annotations.Nullable;
-import io.tallow.model.ObjectPart;
 import io.tallow.model.ObjectName;
+import io.tallow.model.ObjectPart;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A region's folder of objects. Safe on any thread; futures may complete on any thread. */
 public interface RegionObjects {

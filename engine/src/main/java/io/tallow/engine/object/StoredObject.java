@@ -163,7 +163,8 @@ public final class StoredObject {
     }
   }
 
-  private CompletableFuture<byte[]> read(ObjectIndex index, int page, boolean keep, PageReads reads) {
+  private CompletableFuture<byte[]> read(
+      ObjectIndex index, int page, boolean keep, PageReads reads) {
     ObjectPart part = partOf(index, page);
     return keep
         ? cache.load(pageKey(page), () -> reads.add(part)).thenApply(byte[].class::cast)
@@ -227,8 +228,7 @@ public final class StoredObject {
   /** Lists what a scan of some fields from a time on reads: its pages, and then the index. */
   public List<ObjectPart> partsFor(ObjectIndex index, long minTime, BitSet fields) {
     List<ObjectPart> parts = new ArrayList<>();
-    pagesFor(index, minTime, fields).stream()
-        .forEach(page -> parts.add(partOf(index, page)));
+    pagesFor(index, minTime, fields).stream().forEach(page -> parts.add(partOf(index, page)));
     parts.add(new ObjectPart(name, summary.indexOffset(), summary.bytes() - summary.indexOffset()));
     return parts;
   }

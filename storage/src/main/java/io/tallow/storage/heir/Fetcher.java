@@ -1,17 +1,19 @@
 package io.tallow.storage.heir;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.disk.ObjectStore;
 import io.tallow.disk.SharedLog;
 import io.tallow.model.ObjectPart;
-import io.tallow.wire.Briefing;
 import io.tallow.wire.Done;
 import io.tallow.wire.LogSpan;
+import io.tallow.wire.Placement;
 import io.tallow.wire.fair.Background;
 import io.tallow.wire.fair.BackgroundBudget;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,10 +27,15 @@ final class Fetcher {
 
   private static final int LOG_BYTES_A_READ = 512 << 10;
 
-  /** Very many regions are small ones, whose reads are cheap and can share calls. */
-  private static final int WAITING_FOR_EACH_READ = 128;
+  /**
+   * A turn mostly waits for the disks, and the rest after it grows with that wait. So it takes
+   * several regions, whose reads of one log also share calls. Very many regions are small ones.
+   */
+  private static final int FEWEST_REGIONS_A_TURN = 8;
 
-  private static final int MOST_READS_A_TURN = 32;
+  private static final int MOST_REGIONS_A_TURN = 32;
+  private static final int WAITING_FOR_EACH_REGION = 128;
+  private static final int READS_A_STEP = 4;
 
   private final Loop loop;
   private final ObjectStore objects;
@@ -71,10 +78,10 @@ final class Fetcher {
     isRunning = !waiting.isEmpty();
     if (isRunning) {
       long began = loop.nanoTime();
-      List<Inheritance> next =
-          waiting.stream()
-              .limit(Math.clamp(waiting.size() / WAITING_FOR_EACH_READ, 1, MOST_READS_A_TURN))
-              .toList();
+      int count =
+          Math.clamp(
+              waiting.size() / WAITING_FOR_EACH_REGION, FEWEST_REGIONS_A_TURN, MOST_REGIONS_A_TURN);
+      List<Inheritance> next = waiting.stream().limit(count).toList();
       CompletableFuture.allOf(
               next.stream().map(this::takeStep).toArray(CompletableFuture<?>[]::new))
           .thenRun(() -> {
@@ -106,36 +113,43 @@ final class Fetcher {
   }
 
   private CompletableFuture<Boolean> step(Inheritance inheritance) {
+    List<CompletableFuture<Boolean>> reads = new ArrayList<>();
     LogSpan gap = inheritance.nextGap();
     if (gap != null && memory.hasRoomFor(LOG_BYTES_A_READ)) {
-      return inheritance.log.fetch(log, gap, LOG_BYTES_A_READ, _ -> inheritance.wantsLog());
+      reads.add(inheritance.log.fetch(log, gap, LOG_BYTES_A_READ, _ -> inheritance.wantsLog()));
     }
+    boolean readsLog = !reads.isEmpty();
+    for (List<ObjectPart> parts : inheritance.nextReads(READS_A_STEP)) {
+      if (Inheritance.isReadByOpening(parts.getFirst())
+          ? memory.hasRoomFor(0)
+          : !readsLog && hasRoomForPages(parts)) {
+        reads.add(fetch(inheritance, parts));
+      }
+    }
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> openAndApply(inheritance))
+        .thenApply(any -> any || reads.stream().anyMatch(CompletableFuture::join));
+  }
+
+  private CompletableFuture<Boolean> openAndApply(Inheritance inheritance) {
     if (inheritance.mayOpen()) {
-      return inheritance.open(opener).thenApply(_ -> true);
+      return inheritance
+          .open(opener)
+          .thenApply(_ -> inheritance.applySome() || inheritance.isOpen());
     }
-    if (inheritance.canApply()) {
-      inheritance.applySome();
-      return completedFuture(true);
-    }
-    return fetchParts(inheritance);
+    return completedFuture(inheritance.applySome());
   }
 
-  private boolean hasRoomFor(List<ObjectPart> parts) {
-    return Inheritance.isReadByOpening(parts.getFirst())
-        ? memory.hasRoomFor(0)
-        : memory.hasRoomForParts(parts.stream().mapToInt(ObjectPart::length).sum());
+  private boolean hasRoomForPages(List<ObjectPart> parts) {
+    return memory.hasRoomForParts(parts.stream().mapToInt(ObjectPart::length).sum());
   }
 
-  private CompletableFuture<Boolean> fetchParts(Inheritance inheritance) {
-    Briefing.Hot hot = inheritance.hot();
-    List<ObjectPart> parts = inheritance.nextRead();
-    if (hot == null || parts.isEmpty() || !hasRoomFor(parts)) {
-      return completedFuture(false);
-    }
+  private CompletableFuture<Boolean> fetch(Inheritance inheritance, List<ObjectPart> parts) {
     ObjectPart first = parts.getFirst();
+    Placement placement = requireNonNull(inheritance.hot()).placement();
     int length = parts.getLast().end() - first.offset();
     return objects
-        .get(hot.placement(), inheritance.regionId, first.name(), first.offset(), length)
+        .get(placement, inheritance.regionId, first.name(), first.offset(), length)
         .thenApply(bytes -> {
           for (ObjectPart part : parts) {
             int from = part.offset() - first.offset();

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inheritance {
   /** About a millisecond's work. */
-  private static final int MOST_BYTES_A_STEP = 256 << 10;
+  private static final int MOST_BYTES_A_STEP = 512 << 10;
 
   /** About how much larger totals are in memory than in their primer. */
   private static final int GROWTH_ON_OPENING = 4;
@@ -142,22 +142,24 @@ final class Inheritance {
         });
   }
 
-  boolean canApply() {
+  private boolean canApply() {
     return follower != null && log.hasStartOf(follower.next());
   }
 
-  /** Moves the next records from the excerpts into the open region, if they are here. */
-  void applySome() {
-    if (follower != null && canApply()) {
-      try {
-        follower.apply(log.take(follower.next(), MOST_BYTES_A_STEP));
-        chargeFollower();
-      } catch (RuntimeException | Error halfApplied) {
-        closeFollower();
-        hasTriedOpening = true;
-        throw halfApplied;
-      }
+  /** Moves the next records from the excerpts into the open region, or else returns false. */
+  boolean applySome() {
+    if (follower == null || !canApply()) {
+      return false;
     }
+    try {
+      follower.apply(log.take(follower.next(), MOST_BYTES_A_STEP));
+    } catch (RuntimeException | Error halfApplied) {
+      closeFollower();
+      hasTriedOpening = true;
+      throw halfApplied;
+    }
+    chargeFollower();
+    return true;
   }
 
   private void chargeFollower() {
@@ -196,16 +198,20 @@ final class Inheritance {
     return !wantedLog.isEmpty();
   }
 
-  /** Returns the first missing part, and those behind it that the same read can bring. */
-  List<ObjectPart> nextRead() {
-    List<ObjectPart> parts = new ArrayList<>();
+  /** Returns the first missing parts, in groups of which one read can bring each. */
+  List<List<ObjectPart>> nextReads(int most) {
+    List<List<ObjectPart>> reads = new ArrayList<>();
     for (ObjectPart part : missing) {
-      if (!parts.isEmpty() && !part.joins(parts.getFirst(), parts.getLast())) {
+      List<ObjectPart> last = reads.isEmpty() ? null : reads.getLast();
+      if (last != null && part.joins(last.getFirst(), last.getLast())) {
+        last.add(part);
+      } else if (reads.size() < most) {
+        reads.add(new ArrayList<>(List.of(part)));
+      } else {
         break;
       }
-      parts.add(part);
     }
-    return parts;
+    return reads;
   }
 
   void fetched(ObjectPart part, byte[] bytes) {

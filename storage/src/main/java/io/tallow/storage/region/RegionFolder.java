@@ -1,11 +1,11 @@
 package io.tallow.storage.region;
 
-import io.tallow.model.version.Feature;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.Feature;
 import io.tallow.wire.Placement;
 import java.util.ArrayList;
 import java.util.List;

@@ -17,6 +17,8 @@ import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class InheritancesTest implements ObjectStore {
@@ -41,6 +43,19 @@ final class InheritancesTest implements ObjectStore {
     assertThat(inheritances.partsOf(7).get(PAGE)).isEqualTo(bytes(100, 1000));
     assertThat(inheritances.partsOf(7).get(INDEX)).isEqualTo(bytes(1100, 10));
     assertThat(inheritances.partsOf(8).get(PAGE)).isNull();
+  }
+
+  @Test
+  void manyRegionsAreFilledInAFewTurns() {
+    List<ObjectPart> parts =
+        IntStream.range(0, 8).mapToObj(i -> new ObjectPart(new ObjectName(1, i), 0, 10)).toList();
+    var hot = new Briefing.Hot(new Placement(1, List.of()), new int[0], parts, List.of(), null);
+    List<Briefing> briefings =
+        LongStream.range(0, 80).mapToObj(id -> new Briefing(id, FLUSHED, hot, List.of())).toList();
+    inheritances.brief(new Brief(briefings, false));
+    world.runFor(Duration.ofMillis(100));
+
+    assertThat(reads).isEqualTo(80 * 8);
   }
 
   @Test

@@ -62,14 +62,22 @@ A refused region gets a manifest name that no object can have. No owner can then
 
 The flush at version 6 takes every region past the first, and its mark refuses the second.
 
-## A lost TTL, which is still open
+## A lost TTL
 
 A model-run outside test raised a TTL, lost that change, and found that the rows which only the raise had kept expired at once. A second raise did not bring them back. 0.5.1 does the same.
 
-| Option | State |
+| Option | Verdict |
 |---|---|
-| Treat every TTL as just shortened, so that a raise within the undrop window shows all that is left | Not built. Nothing says how far rewrites have deleted, so a raise would show ranges with holes, and views would count them. |
-| Record in each mark the TTLs, and the time before which rows may be gone | Not built. It repeats a raise that a flush shows, as for a widening. An idle region does not flush, but its limit would still let a second raise bring its rows back. |
+| Repeat a raise that a flush mark shows | Built, but not enough: an idle region does not flush, so any TTL may have been raised. |
+| A raise flushes first | It would need room on the disks, under a version that has not committed. |
+| Treat every TTL as just shortened | Rows would go after the undrop window, which may be none. That is still a guess. |
+| Take every TTL off | It needs no new state, but shows expired rows and forgets the lengths. |
+| **Every TTL hides, and deletes nothing until it is set again** | Chosen. It is a shortening that never becomes final, so corrections and views already treat it rightly. The price is one statement for each table, and disks that grow until then. |
+
+A second raise must not show a range with holes. So each mark records the time from which its region has deleted nothing, and the table's limit is the latest of those. That also covers a lost shortening.
+The salvage reads the marks of known manifests too, since the catalog does not say how far they deleted. A mark counts only if it is of a lost version, or has the catalog's TTL and limit: an older one would hide rows that were backfilled since.
+
+A `DELETE` that finds only expired rows writes no manifest, so the limit is also no earlier than what had expired at the older catalog's last change. We first meant to take that catalog's stored time, but a coordinator that starts on the folder moves it on before the loss is accepted.
 
 ## Serial values
 
@@ -82,7 +90,7 @@ Our first test of this passed without the fix: the simulator's loss of power had
 
 ## Tests
 
-`SalvageTest`, `LostFlushTest`, `WithdrawnWritesTest` and `AcceptedLossTest`. With the earlier code, 22 of the 77 simulated cases failed.
+`SalvageTest`, `LostFlushTest`, `LostTtlTest`, `WithdrawnWritesTest` and `AcceptedLossTest`. With the earlier code, 22 of the 77 simulated cases failed.
 
 `RandomLossTest` loses the second half of a random history. Its usual 30 seeds catch three of four planted faults:
 

@@ -36,7 +36,7 @@ public record Expiry(long nowNanos, long settledNanos, long windowNanos, Duratio
   /** Returns the table without its {@link TtlCut}, if that is final. */
   public TableSchema settled(TableSchema table) {
     TtlCut cut = table.ttlCut();
-    return cut == null || table.isStaged() || !isFinal(cut.atNanos())
+    return cut == null || table.isStaged() || table.isTtlInDoubt() || !isFinal(cut.atNanos())
         ? table
         : table.withExpiry(table.ttlNanos(), table.expiredBefore());
   }

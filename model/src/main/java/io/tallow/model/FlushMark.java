@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * @param nextColumnId the table's, so that a column below it which is not listed has been dropped;
  *     or {@link #ONLY_DEFAULTS}
  */
-public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int nextColumnId) {
+public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int nextColumnId, FlushedExpiry expiry) {
   /** Before cluster version 6, a mark lists only the fields that store NULL, and no types. */
   private static final int ONLY_DEFAULTS = -1;
 
   /** It lies before all records, and knows no column. */
-  public static final FlushMark NONE = new FlushMark(0, 0, List.of(), ONLY_DEFAULTS);
+  public static final FlushMark NONE = new FlushMark(0, 0, List.of(), ONLY_DEFAULTS, FlushedExpiry.NONE);
 
   // A mark is found from its end, so a signature has its number of ids, or of bytes, added to it.
   private static final long SIGNATURE_OF_IDS = 0x9e3d_466c_7573_68b8L;
@@ -130,25 +130,25 @@ public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int ne
   }
 
   public FlushMark at(long newEpoch, long newEntry) {
-    return new FlushMark(newEpoch, newEntry, columns, nextColumnId);
+    return new FlushMark(newEpoch, newEntry, columns, nextColumnId, expiry);
   }
 
   /** The mark of a manifest that was written under this version of the table. */
-  public FlushMark under(TableSchema table) {
+  public FlushMark under(TableSchema table, FlushedExpiry newExpiry) {
     List<Form> forms = table.columns().stream().map(Form::of).toList();
-    return new FlushMark(epoch, beforeEntry, forms, table.nextColumnId());
+    return new FlushMark(epoch, beforeEntry, forms, table.nextColumnId(), newExpiry);
   }
 
   /** The same as 0.5.1 reads it. Dropped fields stay listed, since objects may still hold them. */
   public FlushMark withDefaultsOf(TableSchema table) {
     List<Form> fields =
-        Stream.concat(under(table).columns.stream(), columns.stream())
+        Stream.concat(table.columns().stream().map(Form::of), columns.stream())
             .filter(Form::storesNull)
             .map(form -> Form.storingNull(form.id()))
             .distinct()
             .limit(TableSchema.MOST_COLUMNS)
             .toList();
-    return new FlushMark(epoch, beforeEntry, fields, ONLY_DEFAULTS);
+    return new FlushMark(epoch, beforeEntry, fields, ONLY_DEFAULTS, FlushedExpiry.NONE);
   }
 
   public static FlushMark of(byte[] section) {
@@ -159,9 +159,11 @@ public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int ne
     ByteBuffer bytes = ByteBuffer.wrap(section);
     List<Form> columns = new ArrayList<>();
     int nextColumnId = ONLY_DEFAULTS;
+    FlushedExpiry expiry = FlushedExpiry.NONE;
     if (bytes.getLong(end) == SIGNATURE_OF_FORMS + end) {
       var source = new ByteSource(section, 0);
       nextColumnId = source.getCount();
+      expiry = FlushedExpiry.readFrom(source);
       while (source.position() < end) {
         columns.add(Form.readFrom(source));
       }
@@ -171,13 +173,14 @@ public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int ne
       }
     }
     bytes.position(end + Long.BYTES);
-    return new FlushMark(bytes.getLong(), bytes.getLong(), columns, nextColumnId);
+    return new FlushMark(bytes.getLong(), bytes.getLong(), columns, nextColumnId, expiry);
   }
 
   public byte[] toSection() {
     var forms = new ByteSink(16);
     if (hasTypes()) {
       forms.putUnsigned(nextColumnId);
+      expiry.writeTo(forms);
       columns.forEach(form -> form.writeTo(forms));
     }
     int length = hasTypes() ? forms.size() : columns.size() * Integer.BYTES;

@@ -51,7 +51,13 @@ public record Rollup(
   }
 
   public Rollup withTtl(long newTtlNanos) {
-    return new Rollup(name, view, contents, newTtlNanos, expiredBefore, ttlCut);
+    TtlCut cut = isTtlInDoubt() ? null : ttlCut;
+    return new Rollup(name, view, contents, newTtlNanos, expiredBefore, cut);
+  }
+
+  /** See {@link TtlCut#IN_DOUBT}. */
+  public boolean isTtlInDoubt() {
+    return TtlCut.IN_DOUBT.equals(ttlCut);
   }
 
   public Rollup goneBefore(long time) {

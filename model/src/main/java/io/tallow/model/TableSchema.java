@@ -599,6 +599,11 @@ public record TableSchema(
         : this;
   }
 
+  /** See {@link TtlCut#IN_DOUBT}. */
+  public boolean isTtlInDoubt() {
+    return TtlCut.IN_DOUBT.equals(ttlCut);
+  }
+
   /** Returns the time before which a shorter TTL may be hiding rows. */
   public long hiddenBefore(long nowNanos) {
     return ttlCut == null ? Long.MIN_VALUE : oldestLiveTime(nowNanos);

@@ -11,6 +11,12 @@ import io.tallow.model.version.Since;
 @Since(5)
 public record TtlCut(long atNanos, long earlierTtlNanos) {
 
+  /**
+   * After an accepted loss, the TTL may be shorter than the one that was lost. It hides rows, but
+   * deletes none until a statement sets it again.
+   */
+  public static final TtlCut IN_DOUBT = new TtlCut(Long.MAX_VALUE, 0);
+
   /** Marks what {@link TableSchema#withHiddenRows} gives. It is never stored. */
   public static final TtlCut TAKEN_BACK = new TtlCut(Long.MIN_VALUE, 0);
 

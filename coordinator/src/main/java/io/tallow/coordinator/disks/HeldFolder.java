@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.coordinator.procedures.SplitNote;
 import io.tallow.disk.client.HedgedReads;
 import io.tallow.model.FlushMark;
+import io.tallow.model.FlushedExpiry;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.FrameChecksum;
 import io.tallow.wire.Address;
@@ -37,6 +38,7 @@ final class HeldFolder {
   private final List<Retention> retentions = new ArrayList<>();
   private @Nullable ObjectName manifest;
   private FlushMark mark = FlushMark.NONE;
+  private FlushedExpiry knownExpiry = FlushedExpiry.NONE;
   private @Nullable SplitNote note;
 
   private boolean isUnread;
@@ -73,6 +75,11 @@ final class HeldFolder {
     return mark;
   }
 
+  /** That of its manifest, also of a known one after {@link #findKnownExpiry}. */
+  FlushedExpiry expiry() {
+    return mark.equals(FlushMark.NONE) ? knownExpiry : mark.expiry();
+  }
+
   @Nullable SplitNote note() {
     return note;
   }
@@ -92,7 +99,20 @@ final class HeldFolder {
     return findManifestBefore(SplitNote.NAME);
   }
 
-  /** For one that it does not. */
+  /** The state does not say how far the rewrites that it knows of have deleted. */
+  CompletableFuture<Done> findKnownExpiry() {
+    if (manifest == null || copiesOf(manifest) == 0 || !mark.equals(FlushMark.NONE)) {
+      return completedFuture(Done.DONE);
+    }
+    return read(manifest)
+        .thenAccept(bytes -> knownExpiry = FlushMark.of(FlushMark.sectionIn(bytes)).expiry())
+        .handle((_, failure) -> {
+          isUnread |= failure != null;
+          return Done.DONE;
+        });
+  }
+
+  /** For a region that the state does not know. */
   CompletableFuture<Done> findNoteAndManifest() {
     if (copiesOf(SplitNote.NAME) == 0) {
       return completedFuture(Done.DONE);

@@ -12,6 +12,7 @@ import io.tallow.coordinator.state.Span;
 import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.disk.client.HedgedReads;
+import io.tallow.model.Expiry;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.draft.LostColumns;
@@ -26,6 +27,7 @@ import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,18 +52,20 @@ import org.jspecify.annotations.Nullable;
 public final class Salvage {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  private final Loop loop;
   private final Network network;
   private final HedgedReads reads;
   private final ClusterState state;
   private final Map<String, Stock> stocks = new HashMap<>();
   private final Map<Long, HeldFolder> folders = new TreeMap<>();
-  private final Map<Long, Integer> knownColumnIds = new HashMap<>();
+  private final Map<Long, TableSchema> knownTables = new HashMap<>();
   private final Set<String> gaps = new TreeSet<>();
 
   /** Releases before 0.5.1 could split without a note, and drop a field that no mark lists. */
   private final boolean mayLackNotes;
 
   public Salvage(Environment environment, ClusterState state) {
+    this.loop = environment.loop();
     this.network = environment.network();
     this.reads = new HedgedReads(environment.loop(), network);
     this.state = state;
@@ -100,7 +104,7 @@ public final class Salvage {
     state
         .catalog()
         .tables()
-        .forEach(table -> knownColumnIds.put(table.id(), table.schema().nextColumnId()));
+        .forEach(table -> knownTables.put(table.id(), table.schema()));
     List<Change> changes = new ArrayList<>();
     Map<Long, Long> firstEntries = new HashMap<>();
     for (Lease lease : state.leases().all()) {
@@ -150,9 +154,9 @@ public final class Salvage {
   }
 
   /** What a table needs to read its salvaged rows. Call it after applying {@link #changes}. */
-  public List<Change> changesOf(Table table) {
-    return new SalvagedTables(state, id -> folder(id).mark())
-        .changesOf(table, knownColumnIds.getOrDefault(table.id(), 0));
+  public List<Change> changesOf(Table table, Expiry atLastChange) {
+    return new SalvagedTables(state, this::folder, loop.wallNanos())
+        .changesOf(table, knownTables.get(table.id()), atLastChange);
   }
 
   static Change refusalOf(long regionId) {
@@ -261,11 +265,19 @@ public final class Salvage {
     return (region == null || isUnfilled(region)
             ? folder.findNoteAndManifest()
             : folder.findManifestAfter(region.contents().manifest()))
+        .thenCompose(done ->
+            region != null && expires(region) ? folder.findKnownExpiry() : completedFuture(done))
         .thenRun(() -> {
           if (folder.isUnread()) {
             gaps.add("region " + folder.regionId);
           }
         });
+  }
+
+  private boolean expires(Region region) {
+    Table table = state.catalog().findTable(region.tableId());
+    return table != null
+        && (table.schema().ttlNanos() != 0 || !table.schema().allRollups().isEmpty());
   }
 
   /** One past the last entry that its replicas lack. All but one must say so (S14). */

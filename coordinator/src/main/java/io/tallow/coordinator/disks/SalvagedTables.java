@@ -4,7 +4,8 @@ import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Table;
-import io.tallow.model.FlushMark;
+import io.tallow.model.Expiry;
+import io.tallow.model.FlushedExpiry;
 import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives tables the {@link LostColumns} under which their salvaged manifests were written. */
+/** Gives tables the {@link LostColumns} and {@link LostTtls} under which their salvaged manifests were written. */
 final class SalvagedTables {
   private static final Logger LOG = LoggerFactory.getLogger(SalvagedTables.class);
 
@@ -34,30 +35,39 @@ final class SalvagedTables {
 
   private final ClusterState state;
   private final Catalog catalog;
-  private final LongFunction<FlushMark> markOfRegion;
+  private final LongFunction<HeldFolder> folders;
+  private final long wallNanos;
 
-  SalvagedTables(ClusterState state, LongFunction<FlushMark> markOfRegion) {
+  SalvagedTables(ClusterState state, LongFunction<HeldFolder> folders, long wallNanos) {
     this.state = state;
     this.catalog = state.catalog();
-    this.markOfRegion = markOfRegion;
+    this.folders = folders;
+    this.wallNanos = wallNanos;
   }
 
-  /** {@code knownIds} is the table's next column id in the older catalog. */
-  List<Change> changesOf(Table table, int knownIds) {
+  /** {@code known} is the table in the older catalog, if that has it. */
+  List<Change> changesOf(Table table, @Nullable TableSchema known, Expiry atLastChange) {
     TableSchema old = table.schema();
     TableSchema changed = old;
     List<Change> changes = new ArrayList<>();
-    int firstLostId = knownIds;
+    int firstLostId = known == null ? 0 : known.nextColumnId();
     for (long regionId : regionsReadBy(table)) {
-      firstLostId = Math.max(firstLostId, markOfRegion.apply(regionId).nextColumnId());
+      firstLostId = Math.max(firstLostId, folders.apply(regionId).mark().nextColumnId());
       try {
-        changed = LostColumns.repeat(markOfRegion.apply(regionId), changed);
+        changed = LostColumns.repeat(folders.apply(regionId).mark(), changed);
       } catch (TallowException tooWide) {
         LOG.warn("refusing region {} of table {}: {}", regionId, old.name(), tooWide.getMessage());
         changes.add(Salvage.refusalOf(regionId));
       }
     }
     changed = LostColumns.withFirstLostId(changed, firstLostId);
+    if (known != null) {
+      List<FlushedExpiry> flushed =
+          state.regions().ofTable(table.id()).stream()
+              .map(region -> folders.apply(region.id()).expiry())
+              .toList();
+      changed = new LostTtls(known, atLastChange, flushed, wallNanos).applyTo(changed);
+    }
     if (changed.equals(old)) {
       return changes;
     }
@@ -86,7 +96,7 @@ final class SalvagedTables {
     return Stream.concat(Stream.of(table), truncated)
         .flatMap(each -> state.regions().ofTable(each.id()).stream())
         .map(region -> region.id())
-        .sorted(Comparator.comparingInt(id -> -markOfRegion.apply(id).nextColumnId()))
+        .sorted(Comparator.comparingInt(id -> -folders.apply(id).mark().nextColumnId()))
         .toList();
   }
 

@@ -8,8 +8,11 @@ import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
+import io.tallow.model.ClusterTime;
+import io.tallow.model.Expiry;
 import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.CoordinatorRequest.FetchDuties;
+import io.tallow.wire.RecordedChange;
 import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.HashSet;
@@ -43,6 +46,7 @@ public final class LostHistory {
   private final Workspace workspace;
   private final Membership membership;
   private final Set<String> callers = new HashSet<>();
+  private final long lastChangeNanos;
   private boolean begun;
   private long shown;
   private boolean skipped;
@@ -50,6 +54,8 @@ public final class LostHistory {
   LostHistory(Workspace workspace, Membership membership) {
     this.workspace = workspace;
     this.membership = membership;
+    List<RecordedChange> changes = workspace.state().history().all();
+    lastChangeNanos = changes.isEmpty() ? 0 : changes.getLast().atNanos();
   }
 
   /** Ids are used only once they are committed (S1), which shows changes since the last stamp. */
@@ -110,6 +116,7 @@ public final class LostHistory {
       LOG.warn("turning on cluster version {}", newest);
       workspace.change(new Change.VersionRaised(newest));
     }
+    ClusterTime time = Objects.requireNonNullElse(workspace.clock().toStore(), ClusterTime.UNKNOWN);
     salvage.changes().forEach(workspace::change);
     workspace.change(
         new Change.HistorySkipped(
@@ -118,7 +125,12 @@ public final class LostHistory {
     // These add hidden columns, which must not take the ids of lost ones.
     for (Table table :
         state.catalog().tables().stream().filter(t -> !t.schema().isView()).toList()) {
-      salvage.changesOf(table).forEach(workspace::change);
+      Expiry expiry =
+          time.expiry(
+              state.catalog().database(table.schema().databaseId()).options().undropWindow());
+      salvage
+          .changesOf(table, expiry.asOf(Math.min(lastChangeNanos, expiry.settledNanos())))
+          .forEach(workspace::change);
       if (state.regions().ofTable(table.id()).stream().anyMatch(Region::isRefused)) {
         LOG.warn(
             "the disks cannot prove the rows of table {}.{}; restore it from a backup",
@@ -126,6 +138,9 @@ public final class LostHistory {
             table.schema().name());
       }
     }
+    LOG.warn(
+        "a longer TTL may have been lost, so no table or materialized view deletes expired rows"
+            + " until its TTL is set again");
     for (Node owner : List.copyOf(state.nodes(Role.STORAGE))) {
       membership.revoke(owner.lease(), "the coordinator has lost changes");
     }

@@ -174,6 +174,7 @@ final class BlockPlan {
         && !old.isView()
         && (losesAName(old, now)
             || isShorter(now.ttlNanos(), old.ttlNanos())
+            || (old.isTtlInDoubt() && !now.isTtlInDoubt())
             || !old.allRollups().stream().allMatch(view -> keepsBuckets(view, now)));
   }
 
@@ -182,6 +183,7 @@ final class BlockPlan {
         .anyMatch(view ->
             view.id() == old.id()
                 && view.name().equals(old.name())
+                && view.isTtlInDoubt() == old.isTtlInDoubt()
                 && !isShorter(view.ttlNanos(), old.ttlNanos()));
   }
 
@@ -210,6 +212,7 @@ final class BlockPlan {
     return revisions.values().stream()
         .anyMatch(each ->
             each.old().ttlNanos() != each.definition().ttlNanos()
+                || each.old().isTtlInDoubt() != each.definition().isTtlInDoubt()
                 || !each.old().allRollups().equals(each.definition().allRollups()));
   }
 

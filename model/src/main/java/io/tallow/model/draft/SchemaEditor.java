@@ -14,6 +14,7 @@ import io.tallow.model.TableChange;
 import io.tallow.model.TableDeclaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.TtlCut;
 import io.tallow.model.TtlOrigin;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,6 +31,7 @@ public final class SchemaEditor {
   private int firstTagId;
   private long ttlNanos;
   private long expiredBefore;
+  private @Nullable TtlCut ttlCut;
 
   private SchemaEditor(TableSchema old) {
     columns = new ColumnEditor(old.name(), old.columns(), old.nextColumnId());
@@ -38,6 +40,7 @@ public final class SchemaEditor {
     firstTagId = old.firstTagId();
     ttlNanos = old.ttlNanos();
     expiredBefore = old.expiredBefore();
+    ttlCut = old.ttlCut();
   }
 
   public static TableSchema create(long id, long databaseId, SchemaChange.CreateTable request) {
@@ -121,7 +124,7 @@ public final class SchemaEditor {
    */
   public static TableSchema successor(
       TableSchema old, TableSchema edited, TtlRule rule, Set<TableChange.Kind> besides) {
-    boolean keepsTtl = edited.ttlNanos() == old.ttlNanos();
+    boolean keepsTtl = edited.ttlNanos() == old.ttlNanos() && edited.isTtlInDoubt() == old.isTtlInDoubt();
     if (besides.isEmpty()
         && keepsTtl
         && edited.expiredBefore() == old.expiredBefore()
@@ -132,9 +135,10 @@ public final class SchemaEditor {
       return old;
     }
     // The time to take back a shorter TTL begins at the commit.
+    // A TTL that only follows its database's stays in doubt.
     TableSchema expiring =
-        keepsTtl && !old.isStaged()
-            ? old.withExpiry(old.ttlNanos(), edited.expiredBefore(), old.ttlCut())
+        (keepsTtl && !old.isStaged()) || (edited.isTtlInDoubt() && edited.ttlNanos() != 0)
+            ? old.withExpiry(edited.ttlNanos(), edited.expiredBefore(), old.ttlCut())
             : rule.withTtl(old, edited.ttlNanos());
     // A view that asks for its periods back may get none.
     Set<TableChange.Kind> unseen = new HashSet<>(besides);
@@ -240,7 +244,7 @@ public final class SchemaEditor {
                 Long.MIN_VALUE);
     TableSchema edited =
         base.redefined(name, columns.columns(), columns.nextId())
-            .withExpiry(ttlNanos, expiredBefore, old.ttlCut())
+            .withExpiry(ttlNanos, expiredBefore, ttlCut)
             .withDeclaration(declared);
     if (columns.hasTime() && !edited.uniqueIndexes().isEmpty()) {
       throw new TallowException(
@@ -307,6 +311,7 @@ public final class SchemaEditor {
   private void setTtl(long nanos, @Nullable TtlOrigin origin) {
     Checks.checkNotNegative("ttl", nanos);
     ttlNanos = nanos;
+    ttlCut = TtlCut.IN_DOUBT.equals(ttlCut) ? null : ttlCut;
     declared = declared.withTtlOrigin(nanos == 0 ? null : origin);
   }
 

@@ -5,7 +5,8 @@ import io.tallow.engine.object.Section;
 import io.tallow.model.FlushMark;
 import io.tallow.model.version.Feature;
 import io.tallow.storage.region.Region;
-import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.storage.region.RegionExpiry;
+import io.tallow.storage.region.Services;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a region's {@link FlushMark} true from one manifest to the next. */
@@ -15,9 +16,10 @@ final class FlushMarks {
   /** {@code flushedBefore} is null unless the rewrite is a flush. */
   static void putIn(
       RegionStore.Rewrite rewrite,
-      Region region,
+      RegionExpiry expiry,
       @Nullable Long flushedBefore,
-      CoordinatorClient coordinator) {
+      Services services) {
+    Region region = expiry.region();
     FlushMark mark = lastOf(region);
     // Until earlier owners' logs are flushed, the last manifest's place in them stays true.
     if (flushedBefore != null || !region.tail().isInherited()) {
@@ -27,8 +29,8 @@ final class FlushMarks {
       return;
     }
     mark =
-        coordinator.isOn(Feature.FLUSHED_COLUMNS)
-            ? mark.under(region.schema())
+        services.coordinator().isOn(Feature.FLUSHED_COLUMNS)
+            ? mark.under(region.schema(), mark.expiry().next(region.schema(), expiry.keptSchema(), expiry.rewriteTime(), services.loop().wallNanos()))
             : mark.withDefaultsOf(region.schema());
     rewrite.put(Section.FLUSH_MARK, mark.toSection());
   }

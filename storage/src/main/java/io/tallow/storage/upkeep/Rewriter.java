@@ -313,7 +313,7 @@ public final class Rewriter {
     RegionFolder folder = region.folder();
     RegionSpec spec = region.spec();
     expiry.recordIn(rewrite);
-    FlushMarks.putIn(rewrite, region, flushedBefore, services.coordinator());
+    FlushMarks.putIn(rewrite, expiry, flushedBefore, services);
     long placementVersion = folder.beginRewrite(rewrite.onlyFreesRoom() || rewrite.holdsUpExpiry());
     return services
         .loop()

@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  * @param nextColumnId the table's, so that a column below it which is not listed has been dropped;
  *     or {@link #ONLY_DEFAULTS}
  */
-public record FlushMark(long epoch, long beforeEntry, List<Form> columns, int nextColumnId, FlushedExpiry expiry) {
+public record FlushMark(
+    long epoch, long beforeEntry, List<Form> columns, int nextColumnId, FlushedExpiry expiry) {
   /** Before cluster version 6, a mark lists only the fields that store NULL, and no types. */
   private static final int ONLY_DEFAULTS = -1;
 
   /** It lies before all records, and knows no column. */
-  public static final FlushMark NONE = new FlushMark(0, 0, List.of(), ONLY_DEFAULTS, FlushedExpiry.NONE);
+  public static final FlushMark NONE =
+      new FlushMark(0, 0, List.of(), ONLY_DEFAULTS, FlushedExpiry.NONE);
 
   // A mark is found from its end, so a signature has its number of ids, or of bytes, added to it.
   private static final long SIGNATURE_OF_IDS = 0x9e3d_466c_7573_68b8L;

@@ -57,7 +57,9 @@ public record TableChange(List<Kind> kinds, @Nullable ChangeScope scope) {
     if (!next.name().equals(old.name())) {
       kinds.add(Kind.NAME);
     }
-    if (next.ttlNanos() != old.ttlNanos() || next.isTtlInDoubt() != old.isTtlInDoubt() || next.expiredBefore() != old.expiredBefore()) {
+    if (next.ttlNanos() != old.ttlNanos()
+        || next.isTtlInDoubt() != old.isTtlInDoubt()
+        || next.expiredBefore() != old.expiredBefore()) {
       kinds.add(Kind.EXPIRY);
     }
     if (TtlOrigin.isShorter(old.ttlNanos(), next.ttlNanos())) {

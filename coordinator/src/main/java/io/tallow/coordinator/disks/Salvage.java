@@ -101,10 +101,7 @@ public final class Salvage {
 
   /** The flushes, trims and splits of the lost history, as far as they show. */
   public List<Change> changes() {
-    state
-        .catalog()
-        .tables()
-        .forEach(table -> knownTables.put(table.id(), table.schema()));
+    state.catalog().tables().forEach(table -> knownTables.put(table.id(), table.schema()));
     List<Change> changes = new ArrayList<>();
     Map<Long, Long> firstEntries = new HashMap<>();
     for (Lease lease : state.leases().all()) {

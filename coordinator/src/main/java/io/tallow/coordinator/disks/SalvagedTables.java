@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives tables the {@link LostColumns} and {@link LostTtls} under which their salvaged manifests were written. */
+/**
+ * Gives tables the {@link LostColumns} and {@link LostTtls} under which their salvaged manifests
+ * were written.
+ */
 final class SalvagedTables {
   private static final Logger LOG = LoggerFactory.getLogger(SalvagedTables.class);
 

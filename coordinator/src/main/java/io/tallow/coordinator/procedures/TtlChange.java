@@ -82,7 +82,9 @@ record TtlChange(Expiry expiry, long latestNanos, Supplier<List<OwedRows.Start>>
   private TableSchema withLimitsOf(TableSchema kept, TableSchema table) {
     boolean staysInDoubt = kept.isTtlInDoubt() && table.isTtlInDoubt() && table.ttlNanos() != 0;
     TableSchema changed =
-        table.ttlNanos() == kept.ttlNanos() || staysInDoubt ? kept : withTtl(kept, table.ttlNanos());
+        table.ttlNanos() == kept.ttlNanos() || staysInDoubt
+            ? kept
+            : withTtl(kept, table.ttlNanos());
     return table.withExpiry(table.ttlNanos(), changed.expiredBefore(), changed.ttlCut());
   }
 

@@ -122,7 +122,8 @@ record Rollups(CatalogDraft draft) {
               .orElse(null);
       if (before == null) {
         all.add(next.restartedAt(rule.completeFrom(old)));
-      } else if (before.ttlNanos() != next.ttlNanos() || before.isTtlInDoubt() != next.isTtlInDoubt()) {
+      } else if (before.ttlNanos() != next.ttlNanos()
+          || before.isTtlInDoubt() != next.isTtlInDoubt()) {
         Rollup changed =
             before
                 .renamed(next.name())

@@ -124,7 +124,8 @@ public final class SchemaEditor {
    */
   public static TableSchema successor(
       TableSchema old, TableSchema edited, TtlRule rule, Set<TableChange.Kind> besides) {
-    boolean keepsTtl = edited.ttlNanos() == old.ttlNanos() && edited.isTtlInDoubt() == old.isTtlInDoubt();
+    boolean keepsTtl =
+        edited.ttlNanos() == old.ttlNanos() && edited.isTtlInDoubt() == old.isTtlInDoubt();
     if (besides.isEmpty()
         && keepsTtl
         && edited.expiredBefore() == old.expiredBefore()

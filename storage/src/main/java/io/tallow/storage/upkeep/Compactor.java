@@ -87,6 +87,13 @@ final class Compactor {
     return planned == null;
   }
 
+  /** Freeing expired rows takes several rewrites, each of which makes the next one due. */
+  void lookAtOnce(Region region) {
+    var _ = wake(region);
+    plan(region, 0);
+    services.loop().execute(this::startNext);
+  }
+
   void forget(Region region) {
     cancelLook(region);
     retentionChangedAt.remove(region);

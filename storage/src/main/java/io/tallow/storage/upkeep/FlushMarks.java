@@ -30,7 +30,14 @@ final class FlushMarks {
     }
     mark =
         services.coordinator().isOn(Feature.FLUSHED_COLUMNS)
-            ? mark.under(region.schema(), mark.expiry().next(region.schema(), expiry.keptSchema(), expiry.rewriteTime(), services.loop().wallNanos()))
+            ? mark.under(
+                region.schema(),
+                mark.expiry()
+                    .next(
+                        region.schema(),
+                        expiry.keptSchema(),
+                        expiry.rewriteTime(),
+                        services.loop().wallNanos()))
             : mark.withDefaultsOf(region.schema());
     rewrite.put(Section.FLUSH_MARK, mark.toSection());
   }

@@ -90,7 +90,11 @@ public final class Housekeeper {
   }
 
   private void rewritten(Region region) {
-    compactor.wake(region);
+    if (region.folder().hasFreedRoom()) {
+      compactor.lookAtOnce(region);
+    } else {
+      compactor.wake(region);
+    }
     stages.watch(region);
   }
 

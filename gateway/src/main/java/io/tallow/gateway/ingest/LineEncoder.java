@@ -1,5 +1,7 @@
 package io.tallow.gateway.ingest;
 
+import io.tallow.model.batch.Cells;
+import io.tallow.model.batch.FieldKind;
 import io.tallow.gateway.lineprotocol.BadLine;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.gateway.lineprotocol.Line;
@@ -25,11 +27,14 @@ public final class LineEncoder implements LineParser.Sink {
   private static final class Binding {
     final TablePlan table;
     Column[] columns = new Column[0];
+
+    /** A tag's column id, and a field's code. */
     int[] ids = new int[0];
+
     final List<ColumnDefinition> missing = new ArrayList<>();
 
-    /** Every field is a float, for a float column. */
-    boolean allFloats;
+    /** Whether every field has its column's type, so that none needs converting. */
+    boolean fitsAsSent;
 
     /** What the parser expects, until the first line has borne that out or not. */
     UsualLines.@Nullable Usual usual;
@@ -126,10 +131,10 @@ public final class LineEncoder implements LineParser.Sink {
     for (int slot = row.clearAllBut(ids, repeatedTags); slot < line.tagCount(); slot++) {
       row.tag(ids[slot], line.textBytes(slot), line.textOffset(slot), line.textLength(slot));
     }
-    for (int slot = line.tagCount(); slot < line.count(); slot++) {
-      if (binding.allFloats) {
-        addFloat(line, slot, ids[slot]);
-      } else {
+    if (binding.fitsAsSent && line.hasOnlyCells()) {
+      row.plainFields(ids, line.cells(), line.tagCount(), line.count());
+    } else {
+      for (int slot = line.tagCount(); slot < line.count(); slot++) {
         addField(line, slot, binding);
       }
     }
@@ -189,18 +194,13 @@ public final class LineEncoder implements LineParser.Sink {
     }
   }
 
-  private void addFloat(Line line, int slot, int columnId) {
-    if (!line.isDecimal(slot)
-        || !row.decimalField(columnId, line.mantissa(slot), line.decimals(slot))) {
-      row.doubleField(columnId, line.real(slot));
-    }
-  }
-
   private void addField(Line line, int slot, Binding binding) {
     Column column = binding.columns[slot];
     ColumnType type = line.type(slot);
-    if (type == ColumnType.DOUBLE) {
-      addFloat(line, slot, column.id());
+    if (line.cells()[slot] != Cells.NONE && type == column.type()) {
+      row.plainField(binding.ids[slot], line.cells()[slot]);
+    } else if (type == ColumnType.DOUBLE) {
+      row.doubleField(column.id(), line.real(slot));
     } else if (type == ColumnType.TEXT) {
       row.textField(
           column.id(), line.textBytes(slot), line.textOffset(slot), line.textLength(slot));
@@ -243,13 +243,17 @@ public final class LineEncoder implements LineParser.Sink {
     return column;
   }
 
+  private static FieldKind kindOf(ColumnType type) {
+    return type == ColumnType.DOUBLE ? FieldKind.DOUBLE : type == ColumnType.TEXT ? FieldKind.TEXT : FieldKind.INTEGER;
+  }
+
   private void bindFirst(Line line, Binding binding) {
     binding.hasHadLine = true;
     UsualLines.Usual usual = binding.usual;
     if (usual != null && !line.isReshaped()) {
       binding.columns = usual.columns();
       binding.ids = usual.ids();
-      binding.allFloats = usual.allFloats();
+      binding.fitsAsSent = usual.fitsAsSent();
       binding.isShared = true;
       binding.table.useAll(usual.used());
       return;
@@ -258,7 +262,7 @@ public final class LineEncoder implements LineParser.Sink {
     UsualLines lines = plan.usualLines();
     TableSchema schema = binding.table.schema();
     if (lines != null && schema != null && binding.missing.isEmpty()) {
-      lines.remember(schema, line, binding.columns, binding.allFloats);
+      lines.remember(schema, line, binding.columns, binding.ids, binding.fitsAsSent);
     }
   }
 
@@ -269,7 +273,7 @@ public final class LineEncoder implements LineParser.Sink {
       binding.columns = new Column[line.count()];
     }
     binding.missing.clear();
-    binding.allFloats = true;
+    binding.fitsAsSent = true;
     for (int slot = 0; slot < line.count(); slot++) {
       Name name = line.name(slot);
       ColumnRole role = slot < line.tagCount() ? ColumnRole.TAG : ColumnRole.FIELD;
@@ -278,8 +282,9 @@ public final class LineEncoder implements LineParser.Sink {
         binding.missing.add(new ColumnDefinition(name.text(), line.type(slot), role));
       } else {
         binding.columns[slot] = column;
-        binding.ids[slot] = column.id();
-        binding.allFloats &= role == ColumnRole.TAG || line.type(slot) == ColumnType.DOUBLE;
+        binding.ids[slot] =
+            role == ColumnRole.TAG ? column.id() : kindOf(column.type()).field(column.id());
+        binding.fitsAsSent &= line.type(slot) == column.type() || role == ColumnRole.TAG;
       }
     }
   }

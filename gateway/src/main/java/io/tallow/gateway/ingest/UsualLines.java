@@ -27,7 +27,7 @@ final class UsualLines {
 
   /** A shape with its columns in one version of its table. Nothing here is ever changed. */
   record Usual(
-      long version, LineShape shape, Column[] columns, int[] ids, BitSet used, boolean allFloats) {}
+      long version, LineShape shape, Column[] columns, int[] ids, BitSet used, boolean fitsAsSent) {}
 
   private final Map<Long, Usual> byTable = new ConcurrentHashMap<>();
   private int heldColumns;
@@ -39,7 +39,7 @@ final class UsualLines {
   }
 
   /** Takes a line for all of whose slots there are columns. */
-  synchronized void remember(TableSchema table, Line line, Column[] bySlot, boolean allFloats) {
+  synchronized void remember(TableSchema table, Line line, Column[] bySlot, int[] idsBySlot, boolean fitsAsSent) {
     Usual old = byTable.get(table.id());
     int added = line.count() + (old == null ? COLUMNS_PER_TABLE : -old.ids.length);
     if (heldColumns + added > MOST_COLUMNS) {
@@ -52,13 +52,12 @@ final class UsualLines {
     }
     heldColumns += added;
     Column[] columns = Arrays.copyOf(bySlot, line.count());
-    int[] ids = new int[columns.length];
+    int[] ids = Arrays.copyOf(idsBySlot, columns.length);
     BitSet used = new BitSet();
-    for (int slot = 0; slot < ids.length; slot++) {
-      ids[slot] = columns[slot].id();
-      used.set(ColumnUse.bitOf(ids[slot]));
+    for (Column column : columns) {
+      used.set(ColumnUse.bitOf(column.id()));
     }
     byTable.put(
-        table.id(), new Usual(table.version(), new LineShape(line), columns, ids, used, allFloats));
+        table.id(), new Usual(table.version(), new LineShape(line), columns, ids, used, fitsAsSent));
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.gateway.lineprotocol;
 
+import io.tallow.model.batch.Cells;
 import io.tallow.model.ColumnType;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -11,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * and expects the same names in the same order: its tags, then its fields.
  */
 public final class Line {
-  private static final int DECIMALS_BITS = 4;
-
   private static final int INITIAL_SLOTS = 4;
 
   private final Name table;
@@ -22,8 +21,12 @@ public final class Line {
 
   Name[] names = new Name[0];
   ColumnType[] types = new ColumnType[0];
+
+  /** A field's plain cell, as a batch holds it. With {@link Cells#NONE}, it is among the values. */
+  int[] cells = new int[0];
+
   long[] values = new long[0];
-  boolean[] rawFloats = new boolean[0];
+  boolean hasOnlyCells;
 
   /** The table whose line followed this table's last time. */
   @Nullable Line successor;
@@ -51,7 +54,7 @@ public final class Line {
       names = expected.names.clone();
       types = expected.types.clone();
       values = new long[count];
-      rawFloats = new boolean[count];
+      cells = new int[count];
       reshaped = false;
     }
   }
@@ -100,29 +103,24 @@ public final class Line {
     return types[slot];
   }
 
-  /** Whether a float is a {@link #mantissa} and its {@link #decimals}, as batches store it. */
-  public boolean isDecimal(int slot) {
-    return !rawFloats[slot];
+  /** By slot, each field's plain cell, or {@link Cells#NONE}. The caller must not change them. */
+  public int[] cells() {
+    return cells;
   }
 
-  public long mantissa(int slot) {
-    return values[slot] >> DECIMALS_BITS;
+  /** Whether every field has a cell. */
+  public boolean hasOnlyCells() {
+    return hasOnlyCells;
   }
 
-  public int decimals(int slot) {
-    return (int) values[slot] & ((1 << DECIMALS_BITS) - 1);
-  }
-
-  /** Mantissa and power are both exact doubles, so their quotient is rounded correctly. */
   public double real(int slot) {
-    return isDecimal(slot)
-        ? (double) mantissa(slot) / NumberScanner.POWERS_OF_TEN[decimals(slot)]
-        : Double.longBitsToDouble(values[slot]);
+    return Double.longBitsToDouble(
+        cells[slot] == Cells.NONE ? values[slot] : Cells.doubleBits(cells[slot]));
   }
 
   /** An integer, or a boolean as 0 or 1. */
   public long bits(int slot) {
-    return values[slot];
+    return cells[slot] == Cells.NONE ? values[slot] : Cells.plainMantissa(cells[slot]);
   }
 
   public byte[] textBytes(int slot) {
@@ -137,11 +135,6 @@ public final class Line {
     return (int) values[slot];
   }
 
-  /** Packs a float of at most fifteen digits. */
-  static long decimal(long mantissa, int decimals) {
-    return mantissa << DECIMALS_BITS | decimals;
-  }
-
   /** Packs the place of a text, which is in the body unless it had escapes. */
   static long text(boolean isUnescaped, int offset, int length) {
     return (isUnescaped ? Long.MIN_VALUE : 0) | ((long) offset << Integer.SIZE) | length;
@@ -153,7 +146,7 @@ public final class Line {
     names = Arrays.copyOf(names, slots);
     types = Arrays.copyOf(types, slots);
     values = Arrays.copyOf(values, slots);
-    rawFloats = Arrays.copyOf(rawFloats, slots);
+    cells = Arrays.copyOf(cells, slots);
     Arrays.fill(names, old, slots, Name.UNSEEN);
     Arrays.fill(types, old, slots, ColumnType.DOUBLE);
   }

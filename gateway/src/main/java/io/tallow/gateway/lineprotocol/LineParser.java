@@ -1,5 +1,6 @@
 package io.tallow.gateway.lineprotocol;
 
+import io.tallow.model.batch.Cells;
 import io.tallow.model.ColumnType;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -225,35 +226,69 @@ public final class LineParser {
     if (isEndOfLine(next)) {
       throw new BadLine("the line has no fields");
     }
-    for (int slot = firstSlot; ; next++) {
-      int start = readKey(line, slot, next, "field");
-      long word = Body.word(bytes, start);
-      int length = NumberScanner.shortLength(word);
-      next = start + length;
-      byte delimiter = bytes[next];
-      boolean isShort = length > 0 && length < Long.BYTES && (delimiter == ',' || delimiter == ' ');
-      // The last line says which is likely, and only that is tried here.
-      boolean wasInteger = line.types[slot] == ColumnType.BIGINT;
-      long value =
-          !isShort
-              ? NumberScanner.NOT_SHORT
-              : wasInteger
-                  ? NumberScanner.shortInteger(word, length)
-                  : NumberScanner.shortFloat(word, length);
-      if (value != NumberScanner.NOT_SHORT) {
-        line.values[slot] = value;
-        line.rawFloats[slot] = false;
-        line.setType(slot, wasInteger ? ColumnType.BIGINT : ColumnType.DOUBLE);
-      } else {
-        next = readOtherValue(line, slot, start);
-        delimiter = bytes[next];
+    line.hasOnlyCells = true;
+    position = next;
+    for (int slot = firstSlot; ; position++) {
+      slot = readUsualFields(line, slot);
+      if (slot < 0) {
+        return ~slot;
       }
-      slot++;
-      if (delimiter != ',') {
-        position = next;
+      readAnyField(line, slot++);
+      if (bytes[position] != ',') {
         return slot;
       }
     }
+  }
+
+  /**
+   * Reads the fields that are short numbers, with the names and types that the last line had. Gives
+   * the slot of the first that is not, or the complement of the count if the fields have ended.
+   */
+  private int readUsualFields(Line line, int firstSlot) {
+    byte[] body = bytes;
+    Name[] expected = line.names;
+    ColumnType[] types = line.types;
+    int[] cells = line.cells;
+    int next = position;
+    int slot = firstSlot;
+    for (; slot < expected.length; slot++) {
+      Name name = expected[slot];
+      if (!name.isAt(body, next)) {
+        break;
+      }
+      int start = next + name.writtenLength();
+      long word = Body.word(body, start);
+      int length = NumberScanner.shortLength(word);
+      int cell = shortCell(types[slot], word, length);
+      byte delimiter = (byte) (word >>> (length * Byte.SIZE));
+      if (cell == Cells.NONE || (delimiter != ',' && delimiter != ' ')) {
+        break;
+      }
+      cells[slot] = cell;
+      next = start + length + 1;
+      if (delimiter == ' ') {
+        position = next - 1;
+        return ~(slot + 1);
+      }
+    }
+    position = next;
+    return slot;
+  }
+
+  private static int shortCell(ColumnType type, long word, int length) {
+    if ((length & (Long.BYTES - 1)) == 0) {
+      return Cells.NONE;
+    }
+    return type == ColumnType.DOUBLE
+        ? NumberScanner.shortFloat(word, length)
+        : type == ColumnType.BIGINT ? NumberScanner.shortInteger(word, length) : Cells.NONE;
+  }
+
+  private void readAnyField(Line line, int slot) {
+    int start = readKey(line, slot, position, "field");
+    line.cells[slot] = Cells.NONE;
+    position = readValue(line, slot, start);
+    line.hasOnlyCells &= line.cells[slot] != Cells.NONE;
   }
 
   /** Reads a key with its equals sign, and gives the position of the value. */
@@ -281,14 +316,14 @@ public final class LineParser {
     line.grow();
   }
 
-  private int readOtherValue(Line line, int slot, int start) {
+  private int readValue(Line line, int slot, int start) {
     try {
       if (bytes[start] == '"') {
         return readString(line, slot, start + 1);
       }
       int end = numbers.readValue(start);
       line.values[slot] = numbers.bits();
-      line.rawFloats[slot] = !numbers.isDecimal();
+      line.cells[slot] = numbers.cell();
       line.setType(slot, numbers.type());
       return end;
     } catch (BadLine bad) {

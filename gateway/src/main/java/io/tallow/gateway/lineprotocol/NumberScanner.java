@@ -1,5 +1,6 @@
 package io.tallow.gateway.lineprotocol;
 
+import io.tallow.model.batch.Cells;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.tallow.model.ColumnType;
 import java.nio.charset.StandardCharsets;
@@ -7,8 +8,6 @@ import java.util.stream.DoubleStream;
 
 /** Reads numbers, booleans and timestamps. Each read leaves its result in {@link #bits()}. */
 final class NumberScanner {
-  static final long NOT_SHORT = Long.MIN_VALUE;
-
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
   private static final long ZEROS = 0x3030_3030_3030_3030L;
   private static final int SAFE_DIGITS = 18;
@@ -21,7 +20,7 @@ final class NumberScanner {
   };
 
   /** All of these are exact. */
-  static final double[] POWERS_OF_TEN =
+  private static final double[] POWERS_OF_TEN =
       DoubleStream.iterate(1, power -> 10 * power).limit(SAFE_DIGITS + 1).toArray();
 
   /** Far more than the relative error of two roundings. */
@@ -33,7 +32,7 @@ final class NumberScanner {
   private int lastTimestampStart;
   private int lastTimestampLength;
   private long bits;
-  private boolean decimal;
+  private int cell;
   private ColumnType type = ColumnType.DOUBLE;
 
   NumberScanner(Body body, TextScanner text) {
@@ -45,9 +44,9 @@ final class NumberScanner {
     return bits;
   }
 
-  /** Whether the float that {@link #readValue} found is packed by {@link Line#decimal}. */
-  boolean isDecimal() {
-    return decimal;
+  /** The plain cell of what {@link #readValue} found. Only with none does it leave the bits. */
+  int cell() {
+    return cell;
   }
 
   /** The type that {@link #readValue} found. */
@@ -65,9 +64,9 @@ final class NumberScanner {
 
   /**
    * Converts a float of one to seven characters, which most sensor values are, without branching on
-   * its shape. Gives it as {@link Line#decimal} packs it, or {@link #NOT_SHORT}.
+   * its shape. Gives its cell, or {@link Cells#NONE}.
    */
-  static long shortFloat(long word, int length) {
+  static int shortFloat(long word, int length) {
     long minus = (((word & 0xff) ^ '-') - 1) >>> 63;
     long digits = (word ^ ZEROS ^ (minus * ('-' ^ '0'))) << (Long.SIZE - Byte.SIZE * length);
     long nonDigits = nonDigits(digits ^ ZEROS);
@@ -79,25 +78,26 @@ final class NumberScanner {
     long magnitude = valueOf(digits + (digits & (point - hasPoint)) * 0xff);
     // A mantissa cannot hold the sign of -0.0.
     if (flaws != 0 || length <= minus + hasPoint || magnitude < minus) {
-      return NOT_SHORT;
+      return Cells.NONE;
     }
     int decimals = (Long.numberOfLeadingZeros(nonDigits) >>> 3) & 7;
-    return Line.decimal((magnitude ^ -minus) + minus, decimals);
+    return Cells.plain((int) ((magnitude ^ -minus) + minus), decimals);
   }
 
   /**
-   * Converts one to six digits and an {@code i}, or gives {@link #NOT_SHORT}. The length counts the
+   * Converts one to six digits and an {@code i} to a cell, or gives {@link Cells#NONE}. The length counts the
    * suffix.
    */
-  static long shortInteger(long word, int length) {
+  static int shortInteger(long word, int length) {
     int bits = Byte.SIZE * (length - 1);
     long digits = (word ^ ZEROS) << -bits;
     boolean isPlain = bits > 0 && (byte) (word >>> bits) == 'i' && nonDigits(digits ^ ZEROS) == 0;
-    return isPlain ? valueOf(digits) : NOT_SHORT;
+    return isPlain ? Cells.plain((int) valueOf(digits), 0) : Cells.NONE;
   }
 
   /** Reads any value but a string, and gives the position after it. */
   int readValue(int start) {
+    cell = Cells.NONE;
     int digitsStart = bytes[start] == '-' ? start + 1 : start;
     int end = readDigits(digitsStart);
     byte suffix = bytes[end];
@@ -146,10 +146,11 @@ final class NumberScanner {
     int end = bytes[wholeEnd] == '.' ? readMoreDigits(wholeEnd + 1) : wholeEnd;
     int decimals = Math.max(0, end - wholeEnd - 1);
     type = ColumnType.DOUBLE;
-    decimal =
-        bits != 0 && wholeDigits + decimals <= EXACT_DIGITS && TextScanner.endsValue(bytes[end]);
-    if (decimal) {
-      bits = Line.decimal(bytes[start] == '-' ? -bits : bits, decimals);
+    if (bits != 0 && wholeDigits + decimals <= EXACT_DIGITS && TextScanner.endsValue(bytes[end])) {
+      long mantissa = bytes[start] == '-' ? -bits : bits;
+      cell = Cells.plainOrNone(mantissa, decimals);
+      // Mantissa and power are both exact doubles, so their quotient is rounded correctly.
+      bits = Double.doubleToRawLongBits((double) mantissa / POWERS_OF_TEN[decimals]);
       return end;
     }
     if (wholeDigits == 0 && end == wholeEnd + 1) {

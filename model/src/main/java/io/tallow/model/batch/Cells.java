@@ -45,6 +45,13 @@ public final class Cells {
     return mantissa << SCALE_BITS | decimals;
   }
 
+  /** Returns that cell, or {@link #NONE} if they do not fit. */
+  public static int plainOrNone(long mantissa, int decimals) {
+    return decimals >= 0 && decimals < IN_TAIL && fits(mantissa)
+        ? plain((int) mantissa, decimals)
+        : NONE;
+  }
+
   /** Returns the plain cell that gives just this double with so many decimals, or {@link #NONE}. */
   static int plainOf(double value, int decimals) {
     long mantissa = (long) Math.rint(value * POWERS_OF_TEN[decimals]);

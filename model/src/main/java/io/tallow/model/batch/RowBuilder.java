@@ -170,16 +170,36 @@ public final class RowBuilder {
   }
 
   /**
-   * Adds the double nearest to mantissa / 10^decimals, the cheapest way for a parser. Returns
+   * Adds the double nearest to mantissa / 10^decimals. Returns
    * false, and adds nothing, if that has too many digits: use {@link #doubleField} then, and for
    * -0.0.
    */
   public boolean decimalField(int columnId, long mantissa, int decimals) {
-    if (decimals < 0 || decimals >= Cells.IN_TAIL || !Cells.fits(mantissa)) {
-      return false;
+    int cell = Cells.plainOrNone(mantissa, decimals);
+    if (cell != Cells.NONE) {
+      add(FieldKind.DOUBLE.field(columnId), cell);
     }
-    add(FieldKind.DOUBLE.field(columnId), Cells.plain((int) mantissa, decimals));
-    return true;
+    return cell != Cells.NONE;
+  }
+
+  /** Adds a field by its code and its plain cell. That of an integer has no decimals. */
+  public void plainField(int field, int cell) {
+    add(field, cell);
+  }
+
+  /** Adds a range of such fields. */
+  public void plainFields(int[] codes, int[] plainCells, int from, int to) {
+    int count = fieldCount + to - from;
+    if (to - from == 1) {
+      add(codes[from], plainCells[from]);
+      return;
+    } else if (count > fields.length) {
+      fields = Arrays.copyOf(fields, count * 2);
+      cells = Arrays.copyOf(cells, count * 2);
+    }
+    System.arraycopy(codes, from, fields, fieldCount, to - from);
+    System.arraycopy(plainCells, from, cells, fieldCount, to - from);
+    fieldCount = count;
   }
 
   public void doubleField(int columnId, double value) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,7 @@ public final class ColumnarEngine implements Engine {
     }
 
     Allotment allot(Executor turns, Reservation memory) {
-      return new Allotment(turns, memory, nanoClock, objectBytes, 0);
+      return new Allotment(turns, memory, nanoClock, objectBytes, 0, null);
     }
   }
 
@@ -196,9 +197,34 @@ public final class ColumnarEngine implements Engine {
   @Override
   public CompletableFuture<ScanResult> scan(
       ScanPlan plan, List<RegionStore.Snapshot> snapshots, Executor turns, Reservation memory) {
+    return scanner.scan(plan, viewsOf(snapshots, memory), resources.allot(turns, memory));
+  }
+
+  @Override
+  public CompletableFuture<ScanResult> scan(
+      ScanPlan plan,
+      List<RegionStore.Snapshot> snapshots,
+      Executor turns,
+      Reservation memory,
+      Consumer<Sequel> sequels) {
+    List<RegionStore.Snapshot> held = List.copyOf(snapshots);
+    Allotment allotment =
+        resources.allot(turns, memory).withSequels(work -> sequels.accept(sequelOf(work, held)));
+    return scanner.scan(plan, viewsOf(held, memory), allotment);
+  }
+
+  private Sequel sequelOf(Allotment.Sequel work, List<RegionStore.Snapshot> snapshots) {
+    return (turns, memory) -> {
+      // From now on it is this work that gives way, if the snapshots hold rows for too long.
+      var _ = viewsOf(snapshots, memory);
+      return completedFuture(resources.allot(turns, memory)).thenComposeAsync(work::run, turns);
+    };
+  }
+
+  private static List<RegionView> viewsOf(List<RegionStore.Snapshot> snapshots, Reservation scan) {
     List<RegionView> views = new ArrayList<>(snapshots.size());
-    snapshots.forEach(snapshot -> views.add(((ViewedSnapshot) snapshot).viewFor(memory)));
-    return scanner.scan(plan, views, resources.allot(turns, memory));
+    snapshots.forEach(snapshot -> views.add(((ViewedSnapshot) snapshot).viewFor(scan)));
+    return views;
   }
 
   MemoryBudget rewriteMemory() {

@@ -10,6 +10,7 @@ import io.tallow.model.scan.ScanResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's regions, which share a cache and workers. Futures may complete on any thread. */
@@ -66,6 +67,24 @@ public interface Engine {
    */
   CompletableFuture<ScanResult> scan(
       ScanPlan plan, List<RegionStore.Snapshot> snapshots, Executor turns, Reservation memory);
+
+  /**
+   * Scans likewise, but reads rows where it would first have had to make totals by minute.
+   *
+   * @param sequels gets the making of those totals, on any thread and before the scan ends
+   */
+  CompletableFuture<ScanResult> scan(
+      ScanPlan plan,
+      List<RegionStore.Snapshot> snapshots,
+      Executor turns,
+      Reservation memory,
+      Consumer<Sequel> sequels);
+
+  /** Work that speeds up later scans. It may be dropped, and needs its scan's snapshots open. */
+  interface Sequel {
+    /** Takes turns and memory as a scan does. */
+    CompletableFuture<?> run(Executor turns, Reservation memory);
+  }
 
   /** Scans for no tenant, on the engine's own workers, with no way to stop. */
   CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionStore.Snapshot> snapshots);

@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -44,11 +45,15 @@ class MinuteTotalsTest {
   private Random random = new Random(1);
   private long now;
   private int farms = 1;
+  private boolean putsOffTotals;
   private final List<Object[]> written = new ArrayList<>();
 
   /** A query that has its snapshot, and runs after later ones. */
   private record Postponed(
-      ScanPlan plan, RegionStore.Snapshot snapshot, List<List<Object>> expected) {}
+      ScanPlan plan,
+      RegionStore.Snapshot snapshot,
+      List<List<Object>> expected,
+      List<Engine.Sequel> sequels) {}
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("tallow.seeds", 40));
@@ -60,6 +65,7 @@ class MinuteTotalsTest {
     random = new Random(seed * 104_729L);
     now = seed % 2 == 0 ? -20 * MINUTE : 1000 * MINUTE;
     farms = 1 + seed % 4;
+    putsOffTotals = seed % 3 == 1;
     // Tiny objects cut a series' minutes apart, and without a cache only the stored ones last.
     region =
         new TestRegion(Runnable::run, seed % 5 == 0 ? 0 : 256 << 20, seed % 3 == 0 ? 300 : 8 << 20);
@@ -188,6 +194,59 @@ class MinuteTotalsTest {
     region.compact(schema, now, true);
     assertThat(region.rowsRead(plan)).isZero();
     check(plan);
+  }
+
+  @Test
+  void aFirstQueryReadsRowsAndLeavesTheTotalsToItsSequel() {
+    ScanPlan plan = writeAnHour();
+    region.sequels = new ArrayList<>();
+    try (RegionStore.Snapshot snapshot = region.store.pin()) {
+      assertSameRows(region.query(plan, snapshot), reference.query(plan));
+      long withoutTotals = region.bytesOfMinutes();
+      assertThat(region.sequels).hasSize(1);
+
+      run(region.sequels);
+
+      assertThat(region.bytesOfMinutes()).isGreaterThan(withoutTotals);
+    }
+    assertThat(region.rowsRead(plan)).isZero();
+    check(plan);
+    assertThat(region.sequels).hasSize(1);
+  }
+
+  @Test
+  void queriesWaitForASequelOnlyOnceTheyHaveReadAsMuchAsItCosts() {
+    // By this clock, every turn is over at its first look.
+    var clock = new AtomicLong();
+    region = new TestRegion(Runnable::run, 256 << 20, 8 << 20, () -> clock.addAndGet(2_000_000));
+    ScanPlan plan = writeAnHour();
+    region.sequels = new ArrayList<>();
+    Deque<Runnable> turns = new ArrayDeque<>();
+    try (RegionStore.Snapshot snapshot = region.store.pin();
+        var memory = region.engine.scanMemory().open("")) {
+      region.scan(plan, snapshot);
+      CompletableFuture<?> sequel = region.sequels.getFirst().run(turns::add, memory);
+      turns.remove().run();
+      assertThat(sequel).isNotDone();
+
+      List<CompletableFuture<ScanResult>> answers =
+          Stream.generate(
+                  () -> region.engine.scan(plan, List.of(snapshot), Runnable::run, memory, _ -> {}))
+              .limit(6)
+              .toList();
+
+      assertThat(answers)
+          .extracting(CompletableFuture::isDone)
+          .containsExactly(true, true, true, true, false, false);
+      while (!turns.isEmpty()) {
+        turns.remove().run();
+      }
+      for (var answer : answers) {
+        assertSameRows(
+            TestRegion.rowsOf(ScanResults.finish(plan, List.of(answer.join()))),
+            reference.query(plan));
+      }
+    }
   }
 
   @Test
@@ -400,12 +459,16 @@ class MinuteTotalsTest {
   }
 
   private ScanPlan askForAnHour() {
+    ScanPlan plan = writeAnHour();
+    assertThat(region.rowsRead(plan)).isEqualTo(3600);
+    return plan;
+  }
+
+  private ScanPlan writeAnHour() {
     for (; now < 60 * MINUTE; now += MINUTE / 60) {
       apply(List.<Object[]>of(row(now, 0)));
     }
-    ScanPlan plan = withoutFirstValues(new RandomPlans(random).dashboard(0, Long.MAX_VALUE));
-    assertThat(region.rowsRead(plan)).isEqualTo(3600);
-    return plan;
+    return withoutFirstValues(new RandomPlans(random).dashboard(0, Long.MAX_VALUE));
   }
 
   /** Those are not stored. */
@@ -488,12 +551,33 @@ class MinuteTotalsTest {
   }
 
   private void postpone(ScanPlan plan) {
-    postponed.add(new Postponed(plan, region.store.pin(), reference.query(plan)));
+    postponed.add(new Postponed(plan, region.store.pin(), reference.query(plan), List.of()));
+  }
+
+  /** Its sequel, if it has one, runs with the postponed queries. */
+  private void checkAndPutOffTotals(ScanPlan plan) {
+    RegionStore.Snapshot snapshot = region.store.pin();
+    List<List<Object>> expected = reference.query(plan);
+    region.sequels = new ArrayList<>();
+    assertSameRows(region.query(plan, snapshot), expected);
+    if (region.sequels.isEmpty()) {
+      snapshot.close();
+    } else {
+      postponed.add(new Postponed(plan, snapshot, expected, region.sequels));
+    }
+    region.sequels = null;
+  }
+
+  private void run(List<Engine.Sequel> sequels) {
+    try (var memory = region.engine.scanMemory().open("")) {
+      sequels.forEach(sequel -> sequel.run(Runnable::run, memory).join());
+    }
   }
 
   private void runPostponed() {
     if (!postponed.isEmpty()) {
       Postponed query = postponed.remove(random.nextInt(postponed.size()));
+      run(query.sequels);
       assertSameRows(region.query(query.plan, query.snapshot), query.expected);
       query.snapshot.close();
     }
@@ -512,7 +596,11 @@ class MinuteTotalsTest {
   }
 
   private void check(ScanPlan plan) {
-    assertSameRows(region.query(plan), reference.query(plan));
+    if (putsOffTotals) {
+      checkAndPutOffTotals(plan);
+    } else {
+      assertSameRows(region.query(plan), reference.query(plan));
+    }
   }
 
   private static void assertSameRows(List<List<Object>> actual, List<List<Object>> expected) {

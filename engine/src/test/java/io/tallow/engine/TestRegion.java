@@ -35,6 +35,9 @@ final class TestRegion {
   /** Unless it is 0, every scan passes a sieve of this size, as if it had been short of memory. */
   long sieveBytes;
 
+  /** Unless it is null, scans leave their sequels here. Their snapshots must then stay open. */
+  List<Engine.Sequel> sequels;
+
   private final List<byte[]> log = new ArrayList<>();
   private final ColumnarEngine.Resources resources;
   private final Scanner scanner;
@@ -202,7 +205,13 @@ final class TestRegion {
   }
 
   ScanResult scan(ScanPlan plan, RegionStore.Snapshot snapshot) {
-    if (sieveBytes == 0) {
+    if (sequels != null) {
+      try (Reservation memory = engine.scanMemory().open("")) {
+        return engine
+            .scan(plan, List.of(snapshot), resources.workers(), memory, sequels::add)
+            .join();
+      }
+    } else if (sieveBytes == 0) {
       return engine.scan(plan, List.of(snapshot)).join();
     }
     try (Reservation memory = engine.scanMemory().open("")) {

@@ -100,6 +100,8 @@ class HousekeepingTest {
     bench.serve(10);
     write(bench, Bench.REGION, Bench.schema(1), 3600, -1_000_000_000);
     assertThat(bench.world.await(bench.scan(1))).isEqualTo(Outcome.DONE);
+    // The totals are made after the answer.
+    bench.world.runFor(Duration.ofMillis(100));
 
     assertThat(bench.flush()).isEqualTo(Outcome.DONE);
     // The manifest, the rows, and an hour of minutes in two blocks.

@@ -217,6 +217,11 @@ public final class RecentMinutes {
     return refreshes.putIfAbsent(measures, own);
   }
 
+  /** Returns the refresh of some measures that is under way, if there is one. */
+  public @Nullable CompletableFuture<?> refreshOf(List<Measure> measures) {
+    return refreshes.get(measures);
+  }
+
   public void endRefresh(List<Measure> measures, CompletableFuture<?> own) {
     refreshes.remove(measures, own);
   }

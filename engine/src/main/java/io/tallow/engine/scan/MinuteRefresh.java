@@ -57,12 +57,26 @@ final class MinuteRefresh {
     minutes = requireNonNull(view.stamp().minutes());
   }
 
-  /** Scans that come together wait for the first, and then compute only what it has left stale. */
+  /** The end of a refresh that no answer waits for. */
+  private static final class AfterAnswer extends CompletableFuture<ScanStatistics> {}
+
+  static boolean isRunningAfterAnswer(RecentMinutes minutes, List<Measure> measures) {
+    return minutes.refreshOf(measures) instanceof AfterAnswer;
+  }
+
   CompletableFuture<ScanStatistics> run() {
+    return run(new CompletableFuture<>());
+  }
+
+  CompletableFuture<ScanStatistics> runAfterAnswer() {
+    return run(new AfterAnswer());
+  }
+
+  /** Scans that come together wait for the first, and then compute only what it has left stale. */
+  private CompletableFuture<ScanStatistics> run(CompletableFuture<ScanStatistics> done) {
     if (stale.hasStarted()) {
       minutes.rowsReadInstead(query.measures()).set(0);
     }
-    var done = new CompletableFuture<ScanStatistics>();
     CompletableFuture<?> other = minutes.beginRefresh(query.measures(), done);
     (other == null
             ? completedFuture(stale)

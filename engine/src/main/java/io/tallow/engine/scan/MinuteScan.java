@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers a grouped scan from its regions' {@link RecentMinutes}. It first has their stale minutes
  * computed, then adds up the totals, and last reads the rows of the times that those leave out.
+ *
+ * <p>Starting totals takes several times as long as reading the rows. So where it may, a scan reads
+ * the rows, and leaves that to a sequel. So do those that come while the sequel runs.
  */
 final class MinuteScan {
   private static final int FEWEST_MINUTES = 3;
@@ -38,6 +41,12 @@ final class MinuteScan {
 
   /** From here on, starting totals adds so little to a scan that the first one does it. */
   private static final int AMPLE_ROWS_PER_MINUTE = 15;
+
+  /**
+   * About what starting totals costs, in scans of the region. Once scans have read as much instead,
+   * they wait for the totals, so that a crowd of them at most doubles the work.
+   */
+  private static final int SCANS_PER_START = 4;
 
   /** Keeps sums of times and minutes from overflowing. */
   private static final long FURTHEST_TIME = Long.MAX_VALUE / 8 * 7;
@@ -53,9 +62,13 @@ final class MinuteScan {
   private final @Nullable WholeSeriesScan later;
   private final boolean isByFarm;
   private final boolean wantsWholeFarms;
+  private final List<Start> putOff = new ArrayList<>(0);
 
   /** A region whose totals can serve, and the keys that are wanted of it. */
   record Source(RegionView view, MinuteReader reader, List<KeyRange> keys) {}
+
+  /** Totals that are worth starting, for about so many series. */
+  private record Start(Source source, MinuteQuery query, long series) {}
 
   MinuteScan(
       ScanColumns columns,
@@ -95,12 +108,17 @@ final class MinuteScan {
           !keys.isEmpty() && Minutes.of(query.maxTime()) >= Math.ceilDiv(query.minTime(), MINUTE);
       MinuteReader reader =
           minutes != null && mayServe ? minutes.open(query, () -> newSeries.getAsLong() > 0) : null;
-      StaleMinutes stale = reader == null ? null : reader.survey(keys, newSeries);
-      if (reader == null || stale == null || !stale.hasTotals() || isTooLargeToHandOn(stale)) {
+      Source source = reader == null ? null : new Source(view, reader, keys);
+      StaleMinutes stale = source == null ? null : survey(source, query, newSeries);
+      if (source == null
+          || stale == null
+          || !stale.hasTotals()
+          || isTooLargeToHandOn(stale)
+          || isBeingStarted(view, query, stale)) {
         others.add(view);
         continue;
       }
-      sources.add(new Source(view, reader, keys));
+      sources.add(source);
       units +=
           stale.hasStarted()
               ? view.densityBetween(query.minTime(), query.maxTime()).series()
@@ -108,6 +126,9 @@ final class MinuteScan {
       if (!stale.keys().isEmpty() || !stale.keysOfPartialMinute().isEmpty()) {
         refreshes.add(new MinuteRefresh(view, query, stale, scanner, allotment));
       }
+    }
+    if (!putOff.isEmpty()) {
+      requireNonNull(allotment.sequels()).accept(this::startTotals);
     }
     if (sources.isEmpty()) {
       return withoutTotals(views);
@@ -131,6 +152,45 @@ final class MinuteScan {
     return parts.thenApplyAsync(
         all -> Scratch.during(allotment.memory(), () -> merged(all, views.size())),
         isSmall ? Runnable::run : allotment.turns());
+  }
+
+  private StaleMinutes survey(Source source, MinuteQuery query, LongSupplier newSeries) {
+    return source.reader.survey(
+        source.keys,
+        () -> {
+          long series = newSeries.getAsLong();
+          if (series == 0 || !mayReadRowsInstead(source.view, query)) {
+            return series;
+          }
+          putOff.add(new Start(source, query, series));
+          return 0;
+        });
+  }
+
+  private boolean isBeingStarted(RegionView view, MinuteQuery query, StaleMinutes stale) {
+    return !stale.keys().isEmpty()
+        && MinuteRefresh.isRunningAfterAnswer(requireNonNull(view.stamp().minutes()), measures)
+        && mayReadRowsInstead(view, query);
+  }
+
+  private boolean mayReadRowsInstead(RegionView view, MinuteQuery query) {
+    return allotment.sequels() != null
+        && requireNonNull(view.stamp().minutes()).rowsReadInstead(measures).get()
+            < SCANS_PER_START * view.densityBetween(query.minTime(), query.maxTime()).rows();
+  }
+
+  /** Takes one region at a time, to leave room for the queries that follow. */
+  private CompletableFuture<?> startTotals(Allotment own) {
+    return Futures.inLanes(
+        putOff,
+        1,
+        (_, start) -> {
+          Source source = start.source;
+          StaleMinutes stale = source.reader.survey(source.keys, start::series);
+          return stale.keys().isEmpty()
+              ? completedFuture(ScanStatistics.NONE)
+              : new MinuteRefresh(source.view, start.query, stale, scanner, own).runAfterAnswer();
+        });
   }
 
   /** A scan of rows hands on a few series at a time, but totals are read a farm at a time. */

@@ -54,7 +54,8 @@ public final class Scanner {
         scan.memory().openPart(),
         scan.nanoClock(),
         scan.pieceBytes(),
-        scan.sieveBytes());
+        scan.sieveBytes(),
+        null);
   }
 
   /** What the objects take is known only as they are read, so the quick way is always tried. */

@@ -1,7 +1,5 @@
 package io.tallow.gateway.ingest;
 
-import io.tallow.model.batch.Cells;
-import io.tallow.model.batch.FieldKind;
 import io.tallow.gateway.lineprotocol.BadLine;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.gateway.lineprotocol.Line;
@@ -14,6 +12,8 @@ import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.TableSchema;
+import io.tallow.model.batch.Cells;
+import io.tallow.model.batch.FieldKind;
 import io.tallow.model.batch.RowBuilder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -244,7 +244,9 @@ public final class LineEncoder implements LineParser.Sink {
   }
 
   private static FieldKind kindOf(ColumnType type) {
-    return type == ColumnType.DOUBLE ? FieldKind.DOUBLE : type == ColumnType.TEXT ? FieldKind.TEXT : FieldKind.INTEGER;
+    return type == ColumnType.DOUBLE
+        ? FieldKind.DOUBLE
+        : type == ColumnType.TEXT ? FieldKind.TEXT : FieldKind.INTEGER;
   }
 
   private void bindFirst(Line line, Binding binding) {

@@ -27,7 +27,12 @@ final class UsualLines {
 
   /** A shape with its columns in one version of its table. Nothing here is ever changed. */
   record Usual(
-      long version, LineShape shape, Column[] columns, int[] ids, BitSet used, boolean fitsAsSent) {}
+      long version,
+      LineShape shape,
+      Column[] columns,
+      int[] ids,
+      BitSet used,
+      boolean fitsAsSent) {}
 
   private final Map<Long, Usual> byTable = new ConcurrentHashMap<>();
   private int heldColumns;
@@ -39,7 +44,8 @@ final class UsualLines {
   }
 
   /** Takes a line for all of whose slots there are columns. */
-  synchronized void remember(TableSchema table, Line line, Column[] bySlot, int[] idsBySlot, boolean fitsAsSent) {
+  synchronized void remember(
+      TableSchema table, Line line, Column[] bySlot, int[] idsBySlot, boolean fitsAsSent) {
     Usual old = byTable.get(table.id());
     int added = line.count() + (old == null ? COLUMNS_PER_TABLE : -old.ids.length);
     if (heldColumns + added > MOST_COLUMNS) {
@@ -58,6 +64,7 @@ final class UsualLines {
       used.set(ColumnUse.bitOf(column.id()));
     }
     byTable.put(
-        table.id(), new Usual(table.version(), new LineShape(line), columns, ids, used, fitsAsSent));
+        table.id(),
+        new Usual(table.version(), new LineShape(line), columns, ids, used, fitsAsSent));
   }
 }

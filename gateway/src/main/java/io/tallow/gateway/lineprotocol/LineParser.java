@@ -1,7 +1,7 @@
 package io.tallow.gateway.lineprotocol;
 
-import io.tallow.model.batch.Cells;
 import io.tallow.model.ColumnType;
+import io.tallow.model.batch.Cells;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

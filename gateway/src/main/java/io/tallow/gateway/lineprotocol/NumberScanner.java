@@ -1,8 +1,8 @@
 package io.tallow.gateway.lineprotocol;
 
-import io.tallow.model.batch.Cells;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.tallow.model.ColumnType;
+import io.tallow.model.batch.Cells;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.DoubleStream;
 
@@ -85,8 +85,8 @@ final class NumberScanner {
   }
 
   /**
-   * Converts one to six digits and an {@code i} to a cell, or gives {@link Cells#NONE}. The length counts the
-   * suffix.
+   * Converts one to six digits and an {@code i} to a cell, or gives {@link Cells#NONE}. The length
+   * counts the suffix.
    */
   static int shortInteger(long word, int length) {
     int bits = Byte.SIZE * (length - 1);

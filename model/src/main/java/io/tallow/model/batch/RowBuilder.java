@@ -170,9 +170,8 @@ public final class RowBuilder {
   }
 
   /**
-   * Adds the double nearest to mantissa / 10^decimals. Returns
-   * false, and adds nothing, if that has too many digits: use {@link #doubleField} then, and for
-   * -0.0.
+   * Adds the double nearest to mantissa / 10^decimals. Returns false, and adds nothing, if that has
+   * too many digits: use {@link #doubleField} then, and for -0.0.
    */
   public boolean decimalField(int columnId, long mantissa, int decimals) {
     int cell = Cells.plainOrNone(mantissa, decimals);

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.disk.LogWriter;
+import io.tallow.engine.Engine;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
@@ -49,6 +50,7 @@ public final class Scans {
   private final Regions regions;
   private final VersionCheck versions;
   private final SharedLoop loop;
+  private final Sequels sequels;
   private int running;
 
   public Scans(Services services, LogWriter log, Regions regions, VersionCheck versions) {
@@ -57,6 +59,7 @@ public final class Scans {
     this.regions = regions;
     this.versions = versions;
     this.loop = new SharedLoop(services.loop());
+    sequels = new Sequels(services);
   }
 
   /** Cancelling the future stops the scan. */
@@ -69,7 +72,7 @@ public final class Scans {
 
   /** Counts the scans that still hold anything, also those that are already answered. */
   public int running() {
-    return running;
+    return running + sequels.running();
   }
 
   /** Where a scan goes on in its next turn. */
@@ -108,6 +111,7 @@ public final class Scans {
 
     @Nullable CompletableFuture<ScanResult> rows;
     @Nullable Scanned found;
+    volatile Engine.@Nullable Sequel sequel;
 
     /** Whether the loop or a worker has begun to read rows. */
     volatile boolean hasBegun;
@@ -298,13 +302,21 @@ public final class Scans {
       try {
         job.check();
         hasBegun = true;
-        return services.engine().scan(plan, snapshots, workers, job.memory());
+        // A kept snapshot's memory is its statement's, and is not held past that.
+        return request.snapshot() == 0
+            ? services.engine().scan(plan, snapshots, workers, job.memory(), work -> sequel = work)
+            : services.engine().scan(plan, snapshots, workers, job.memory());
       } catch (RuntimeException failure) {
         return failedFuture(failure);
       }
     }
 
     void reply() {
+      Engine.Sequel work = sequel;
+      sequel = null;
+      if (work != null && requireNonNull(rows).state() == State.SUCCESS) {
+        sequels.start(work, job.tenant(), snapshots);
+      }
       if (requireNonNull(rows).state() == State.SUCCESS) {
         ScanResult result = rows.resultNow();
         FoldedPage folded = FoldedPage.of(result);

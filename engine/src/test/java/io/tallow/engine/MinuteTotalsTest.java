@@ -250,6 +250,27 @@ class MinuteTotalsTest {
   }
 
   @Test
+  void oneFarmsTotalsDoNotKeepTheOthersFromGettingTheirs() {
+    for (; now < 30 * MINUTE; now += TICK) {
+      Object[] ofOther = row(now, 1);
+      ofOther[Turbines.FARM.id()] = "other";
+      apply(List.of(row(now, 0), ofOther));
+    }
+    ScanPlan all = new RandomPlans(random).dashboard(0, Long.MAX_VALUE);
+    var filter = new ScanPlan.TagFilter(Turbines.FARM.id(), List.of("f"));
+    ScanPlan one =
+        ScanPlan.of(schema, 0, Long.MAX_VALUE, List.of(filter), null, null, all.output());
+    check(one);
+    check(one);
+    assertThat(region.rowsRead(one)).isZero();
+
+    assertThat(region.rowsRead(all)).isEqualTo(360);
+    check(all);
+
+    assertThat(region.rowsRead(all)).isZero();
+  }
+
+  @Test
   void aLateRowIsAddedAloneUnlessItMayReplaceAnother() {
     ScanPlan plan = new RandomPlans(random).dashboard(0, Long.MAX_VALUE);
     for (; now < 30 * MINUTE; now += TICK) {

@@ -56,7 +56,12 @@ public final class StaleMinutes {
     return hasTotals;
   }
 
-  /** Whether some of those totals were started for this scan. */
+  /** Whether any of them lacks some. */
+  public boolean lacksTotals() {
+    return mostUnits == Integer.MAX_VALUE;
+  }
+
+  /** Whether some of the totals were started for this scan. */
   public boolean hasStarted() {
     return hasStarted;
   }

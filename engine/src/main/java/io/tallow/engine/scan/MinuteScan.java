@@ -98,6 +98,7 @@ final class MinuteScan {
     List<Source> sources = new ArrayList<>(views.size());
     List<RegionView> others = new ArrayList<>(0);
     List<MinuteRefresh> refreshes = new ArrayList<>(0);
+    List<RegionView> partlyWithout = new ArrayList<>(0);
     long units = 0;
     for (RegionView view : views) {
       RecentMinutes minutes = view.stamp().minutes();
@@ -119,6 +120,9 @@ final class MinuteScan {
         continue;
       }
       sources.add(source);
+      if (stale.lacksTotals()) {
+        partlyWithout.add(view);
+      }
       units +=
           stale.hasStarted()
               ? view.densityBetween(query.minTime(), query.maxTime()).series()
@@ -142,7 +146,10 @@ final class MinuteScan {
                 (isSmall
                         ? new MinuteSum(columns, allotment, scanner).run(sources)
                         : sumInPieces(sources))
-                    .thenApply(sums -> read.isEmpty() ? sums : withWork(sums, read)));
+                    .thenApply(sums -> {
+                      sums.forEach(sum -> countRowsReadInstead(sum, partlyWithout));
+                      return read.isEmpty() ? sums : withWork(sums, read);
+                    }));
     if (!others.isEmpty()) {
       parts =
           parts.thenCompose(found ->
@@ -246,16 +253,20 @@ final class MinuteScan {
     return scanner
         .scanStored(plan, views, allotment, later)
         .thenApply(result -> {
-          for (RegionView view : views) {
-            if (view.stamp().minutes() != null) {
-              view.stamp()
-                  .minutes()
-                  .rowsReadInstead(measures)
-                  .addAndGet(Math.ceilDiv(result.statistics().rows(), views.size()));
-            }
-          }
+          countRowsReadInstead(result, views);
           return result;
         });
+  }
+
+  private void countRowsReadInstead(ScanResult result, List<RegionView> views) {
+    for (RegionView view : views) {
+      if (view.stamp().minutes() != null) {
+        view.stamp()
+            .minutes()
+            .rowsReadInstead(measures)
+            .addAndGet(Math.ceilDiv(result.statistics().rows(), views.size()));
+      }
+    }
   }
 
   /** Gives each worker consecutive pieces, so that sums do not depend on the workers' timing. */

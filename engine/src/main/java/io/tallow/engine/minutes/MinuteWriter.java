@@ -7,6 +7,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.batch.Cells;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.batch.RowBatchReader;
+import io.tallow.model.scan.AggregateStates;
 import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.SecondsAccumulator;
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * stale.
  */
 final class MinuteWriter implements Memtable.Listener {
+  private static final int SERIES_WARMED = 64;
+  private static final int CELLS_PER_CACHE_LINE = 8;
+
   private final MinuteWindow window;
   private final OpenSnapshots snapshots;
   private final Memtable memtable;
@@ -34,6 +38,11 @@ final class MinuteWriter implements Memtable.Listener {
   private @Nullable FarmMinutes farm;
   private long minuteStart;
   private int slot;
+  private int rowsOfFarm;
+
+  /** Keeps the compiler from dropping the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long loaded;
 
   /** Takes a time after which the region has rows in no other place than that memtable. */
   MinuteWriter(
@@ -74,6 +83,9 @@ final class MinuteWriter implements Memtable.Listener {
     int capacity = own.capacity;
     int series = own.numberOf(batch, row.tagsOffset(), row.tagsLength(), window.table.firstTagId());
     hasGrown |= own.capacity > capacity;
+    if (++rowsOfFarm % SERIES_WARMED == 2) {
+      warm(own, series);
+    }
     long second = SecondsAccumulator.bitOf(time - minuteStart);
     if ((own.secondsOf(slot, series) & second) == 0) {
       own.addSeconds(slot, series, second);
@@ -110,6 +122,7 @@ final class MinuteWriter implements Memtable.Listener {
   private @Nullable FarmMinutes farmOf(long key) {
     if (firstKey != MinuteWindow.firstKeyOf(key)) {
       firstKey = MinuteWindow.firstKeyOf(key);
+      rowsOfFarm = 0;
       farm = window.farms.get(firstKey);
       if (farm == null && !window.others.totals.isEmpty()) {
         farm = window.listedFarmOf(key);
@@ -117,6 +130,25 @@ final class MinuteWriter implements Memtable.Listener {
       }
     }
     return farm;
+  }
+
+  /**
+   * Touches the states of the series that probably come next. Adding to each would wait for memory
+   * once in a few values, and here those waits overlap.
+   */
+  private void warm(FarmMinutes own, int series) {
+    int first = Totals.groupOf(slot, series, own.capacity);
+    int count = Math.min(SERIES_WARMED, own.series.size() - series);
+    long sum = 0;
+    for (int i = 0; i < own.totals.size(); i++) {
+      AggregateStates states = own.totals.get(i).states;
+      long[] cells = states.cells();
+      int width = states.bytesPerGroup() / Long.BYTES;
+      for (int cell = first * width; cell < (first + count) * width; cell += CELLS_PER_CACHE_LINE) {
+        sum += cells[cell];
+      }
+    }
+    loaded += sum;
   }
 
   private void add(FarmMinutes own, int series, byte[] batch, RowBatchReader row) {

@@ -13,17 +13,22 @@ import java.util.Optional;
  *
  * <p>A starting JVM keeps nearly two cores busy for about a second. Voters and disk nodes start at
  * once, since the cluster survives no second failure without them. The work of storage nodes and
- * gateways has already gone to others, so these start as cores fall idle. If none does, a few start
- * in every {@link #PATIENCE} anyway. After a blackout nobody can be disturbed, and all start at
- * once.
+ * gateways has already gone to others, so these start as cores fall idle. If none does, they wait
+ * for as long as a failover on busy cores lasts, and then start a few at a time anyway. After a
+ * blackout nobody can be disturbed, and all start at once.
  */
 final class GradualStart {
   private static final double CORES_OF_A_START = 1.5;
   private static final int CORES_FOR_EACH_FORCED_START = 8;
-  private static final Duration PATIENCE = Duration.ofMillis(750);
+
+  /** On fuller cores, requests wait for one another. */
+  private static final double SHARE_LEFT_IDLE = 0.15;
 
   /** The kernel counts in hundredths of a second, and a new JVM takes a moment to show. */
-  private static final Duration LOOK = PATIENCE.dividedBy(3);
+  private static final Duration LOOK = Duration.ofMillis(250);
+
+  private static final int LOOKS_BEFORE_FORCED_STARTS = 12;
+  private static final int LOOKS_BETWEEN_FORCED_STARTS = 3;
 
   /** Watches this process's cores for a while, and gives how many were idle. */
   interface Cores {
@@ -32,6 +37,9 @@ final class GradualStart {
 
   private final Cores cores;
   private final int forcedAtOnce;
+  private final double leftIdle;
+  private final double coresOfAStart;
+  private int looks;
 
   /** How many more may start without another look. Each start that is due anyway takes one too. */
   private int turns;
@@ -43,6 +51,9 @@ final class GradualStart {
   GradualStart(boolean isBlackout, int coreCount, Cores cores) {
     this.cores = cores;
     forcedAtOnce = Math.ceilDiv(coreCount, CORES_FOR_EACH_FORCED_START);
+    leftIdle = SHARE_LEFT_IDLE * coreCount;
+    // A small host never has that many idle.
+    coresOfAStart = Math.min(CORES_OF_A_START, coreCount / 2.0);
     turns = isBlackout ? Integer.MAX_VALUE : forcedAtOnce;
   }
 
@@ -58,9 +69,10 @@ final class GradualStart {
 
   /** Blocks until a node of this kind may be started. */
   void awaitTurn(NodeKind kind) throws IOException {
-    for (long looks = PATIENCE.dividedBy(LOOK); mustWait(kind); looks--) {
-      double idle = cores.idleDuring(LOOK);
-      turns = Math.max((int) Math.round(idle / CORES_OF_A_START), looks == 1 ? forcedAtOnce : 0);
+    for (int inVain = 1; mustWait(kind); inVain++) {
+      double spare = cores.idleDuring(LOOK) - leftIdle;
+      boolean isForced = ++looks >= LOOKS_BEFORE_FORCED_STARTS && inVain >= LOOKS_BETWEEN_FORCED_STARTS;
+      turns = Math.max((int) Math.round(spare / coresOfAStart), isForced ? forcedAtOnce : 0);
     }
     turns--;
   }

@@ -22,12 +22,12 @@ class GradualStartTest {
   @Test
   void onFullCoresOnlyVotersAndDisksStartAtOnceButEveryNodeStarts() throws IOException {
     assertThat(startTimes(false, _ -> 0))
-        .containsExactly(0L, 0L, 0L, 750L, 750L, 1500L, 1500L, 2250L);
+        .containsExactly(0L, 0L, 0L, 3000L, 3000L, 3750L, 3750L, 4500L);
   }
 
   @Test
   void theOthersStartAsCoresFallIdle() throws IOException {
-    assertThat(startTimes(false, time -> time <= 250 ? 0.5 : 6))
+    assertThat(startTimes(false, time -> time <= 250 ? 3 : 8.5))
         .containsExactly(0L, 0L, 0L, 500L, 500L, 500L, 500L, 750L);
   }
 

@@ -144,10 +144,11 @@ public final class Gateway {
    */
   public void start(NettyLoop sockets) throws IOException {
     loop.workers().execute(engine::warmUp);
-    CompletableFuture.runAsync(this::warmUp, loop).join();
+    HttpServer inner = CompletableFuture.supplyAsync(this::warmUp, loop).join();
     loop.execute(this::join);
     CompletableFuture.completedFuture(router).thenComposeAsync(OwnersAwaited::by, loop).join();
     loop.execute(stalls::start);
+    loop.execute(() -> new Drill(router, writer, inner).start());
     listen(sockets, config.http(), http);
     listen(
         sockets,
@@ -209,14 +210,15 @@ public final class Gateway {
     return metrics;
   }
 
-  /** The server here is on no port, and its statement reads no table. */
-  private void warmUp() {
+  /** Gives the server that it has used, which is on no port and asks for no token. */
+  private HttpServer warmUp() {
     var onlySql = new Endpoints();
     new SqlEndpoint(engine, backends, new IdempotencyKeys(config.keepResults())).addTo(onlySql);
     var anyone = new Authenticator(router.mirror(), null);
-    WarmUp.run(
-        new HttpServer(loop, resources, buffers, onlySql, new BrowserGuard(true), anyone, null),
-        loop);
+    var inner =
+        new HttpServer(loop, resources, buffers, onlySql, new BrowserGuard(true), anyone, null);
+    WarmUp.run(inner, loop);
+    return inner;
   }
 
   private void listen(NettyLoop sockets, InetSocketAddress address, ChannelHandler initializer)

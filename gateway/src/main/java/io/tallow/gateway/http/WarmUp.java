@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Sends a server requests from memory, before there are clients. A cold gateway that is short of
@@ -26,17 +28,35 @@ public final class WarmUp {
   /** The server must ask for no token and no TLS. Call it on the server's loop. */
   public static void run(HttpServer server, Loop loop) {
     for (int i = 0; i < REFUSALS; i++) {
-      post(server, "/nowhere?db=none", "refused").finishAndReleaseAll();
+      post(new EmbeddedChannel(server), "/nowhere?db=none", "refused").finishAndReleaseAll();
     }
-    // A statement stops when its client leaves.
-    loop.schedule(TIME_TO_ANSWER, post(server, "/sql", STATEMENT)::finishAndReleaseAll);
+    var _ = ask(server, loop, STATEMENT);
   }
 
-  private static EmbeddedChannel post(HttpServer server, String target, String body) {
-    String request =
-        "POST " + target + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + body.length();
-    var connection = new EmbeddedChannel(server);
-    connection.writeInbound(Unpooled.copiedBuffer(request + "\r\n\r\n" + body, UTF_8));
+  /** Sends a statement and drops its reply. It completes on the loop, also if none comes. */
+  public static CompletableFuture<Done> ask(HttpServer server, Loop loop, String statement) {
+    var over = new CompletableFuture<Done>();
+    var connection =
+        new EmbeddedChannel(server) {
+          @Override
+          protected void handleOutboundMessage(Object reply) {
+            super.handleOutboundMessage(reply);
+            loop.execute(() -> over.complete(Done.DONE));
+          }
+        };
+    Loop.Timer limit = loop.schedule(TIME_TO_ANSWER, () -> over.complete(Done.DONE));
+    post(connection, "/sql/query", statement);
+    // A statement stops when its client leaves.
+    return over.whenComplete((_, _) -> {
+      limit.cancel();
+      connection.finishAndReleaseAll();
+    });
+  }
+
+  private static EmbeddedChannel post(EmbeddedChannel connection, String target, String text) {
+    byte[] body = text.getBytes(UTF_8);
+    String head = "POST " + target + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + body.length;
+    connection.writeInbound(Unpooled.wrappedBuffer((head + "\r\n\r\n").getBytes(UTF_8), body));
     return connection;
   }
 }

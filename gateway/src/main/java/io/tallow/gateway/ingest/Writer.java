@@ -1,6 +1,7 @@
 package io.tallow.gateway.ingest;
 
 import io.tallow.gateway.catalog.Catalog;
+import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.ColumnDefinition;
@@ -44,6 +45,13 @@ public final class Writer {
     PendingWrite write = new PendingWrite(this, router, job, database, rows, encoder);
     write.start(door);
     return write;
+  }
+
+  /** Encodes rows only to run that code. They are not sent, counted or remembered. */
+  public void encodeInVain(DatabaseView database, RowSource rows) {
+    var plan = new WritePlan(database, router.loop().wallNanos(), Map.of());
+    plan.predictWith(new UsualLines());
+    var _ = plan.fill(rows);
   }
 
   public IngestCounts counts() {

@@ -23,10 +23,10 @@ import java.util.stream.IntStream;
  * Runs the code of queries and writes on a new gateway, while the leader keeps clients from it.
  *
  * <p>The first run of any code is slow, and a gateway has one loop for all of it. On busy cores its
- * first clients would wait two seconds. The drill pays that beforehand, on the cluster's own tables,
- * and so also connects to their owners. Its queries name a key that no table should have, or read a
- * few of the newest times. Its rows are encoded and never sent. It ends when clients may come, so
- * after a blackout it never begins. See journal/the-cost-of-a-restart.md.
+ * first clients would wait two seconds. The drill pays that beforehand, on the cluster's own
+ * tables, and so also connects to their owners. Its queries name a key that no table should have,
+ * or read a few of the newest times. Its rows are encoded and never sent. It ends when clients may
+ * come, so after a blackout it never begins. See journal/the-cost-of-a-restart.md.
  */
 final class Drill {
   /** The quick compiler takes up a method after about 128 calls. */

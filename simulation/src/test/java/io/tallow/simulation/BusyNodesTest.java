@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.state.Region;
 import io.tallow.wire.Role;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.Machine;
@@ -74,6 +75,31 @@ final class BusyNodesTest {
         });
 
     assertThat(mostAtOnce[0]).isEqualTo(1);
+  }
+
+  @Test
+  void aFailoverGivesAColdNodeNoneOfItsOldRegionsWhileTheyHaveHeirs() {
+    stage.await(stage.change(Stage.createTable("many", 40)));
+    stage.stopLoad();
+    String cold = stage.ownerName(stage.region());
+    Machine first = stage.owner(stage.region());
+    first.kill();
+    stage.world.runFor(Duration.ofSeconds(5));
+    stage.cluster.bootIfDown(first);
+    stage.until("its first region is back", () -> stage.regionsOn(cold) > 0);
+
+    Region away = stage.state().regions().awayFrom(cold).getLast();
+    List<Region> hit =
+        stage.state().regions().awayFrom(cold).stream()
+            .filter(region -> region.lease() == away.lease())
+            .toList();
+    stage.owner(away).kill();
+    stage.until("the failover", () -> stage.state().regions().countOwnedBy(away.lease()) == 0);
+
+    assertThat(hit)
+        .hasSizeGreaterThan(1)
+        .allSatisfy(region ->
+            assertThat(stage.state().regions().get(region.id()).lease()).isEqualTo(region.heir()));
   }
 
   private List<Machine> unfitGateways() {

@@ -71,7 +71,8 @@ final class GradualStart {
   void awaitTurn(NodeKind kind) throws IOException {
     for (int inVain = 1; mustWait(kind); inVain++) {
       double spare = cores.idleDuring(LOOK) - leftIdle;
-      boolean isForced = ++looks >= LOOKS_BEFORE_FORCED_STARTS && inVain >= LOOKS_BETWEEN_FORCED_STARTS;
+      boolean isForced =
+          ++looks >= LOOKS_BEFORE_FORCED_STARTS && inVain >= LOOKS_BETWEEN_FORCED_STARTS;
       turns = Math.max((int) Math.round(spare / coresOfAStart), isForced ? forcedAtOnce : 0);
     }
     turns--;

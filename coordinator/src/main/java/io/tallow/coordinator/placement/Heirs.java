@@ -33,7 +33,7 @@ public final class Heirs {
     Map<Long, Long> heirs = new LinkedHashMap<>();
     List<Region> others = new ArrayList<>();
     Map<Long, Integer> offered = new HashMap<>();
-    int most = mostRegionsOfAnHeir(wanted);
+    int most = mostRegionsOfAnHeir();
     for (Region region : regions) {
       Lease heir = nextFor(region, wanted);
       if (heir != null && takes(heir, offered.merge(heir.id(), 1, Integer::sum), most)) {
@@ -58,20 +58,13 @@ public final class Heirs {
 
   /**
    * Only nodes at ease are named as heirs, so when hosts restart in quick succession, the last one
-   * is heir to nearly everything. On busy cores that costs far more time than a cold opening does.
-   * So an heir that is past the average stops at twice the regions of the emptiest node.
+   * is heir to nearly everything. On busy cores an heir therefore stops at twice the average. Up to
+   * there it does better than an emptier node, which has usually just started.
    */
-  private int mostRegionsOfAnHeir(Predicate<Lease> wanted) {
-    if (fitness.areCoresTight()) {
-      int average = state.regions().countOwned() / Math.max(1, state.regions().countOwners());
-      for (var ids = state.regions().ownersEmptiestFirst(); ids.hasNext(); ) {
-        Lease emptiest = state.leases().findLive(ids.next());
-        if (emptiest != null && wanted.test(emptiest) && canInherit(emptiest)) {
-          return Math.max(average, 2 * state.regions().countOwnedBy(emptiest.id())) + 1;
-        }
-      }
-    }
-    return Integer.MAX_VALUE;
+  private int mostRegionsOfAnHeir() {
+    return fitness.areCoresTight()
+        ? 2 * state.regions().countOwned() / Math.max(1, state.regions().countOwners()) + 1
+        : Integer.MAX_VALUE;
   }
 
   private boolean takes(Lease heir, int offered, int most) {
@@ -81,7 +74,7 @@ public final class Heirs {
 
   /**
    * A region would soon leave its heir for its home, so it goes straight there if that node is
-   * back, unless the heir would serve it sooner.
+   * back, unless the heir would serve it sooner. A cold home takes regions only a few at a time.
    */
   private @Nullable Lease nextFor(Region region, Predicate<Lease> wanted) {
     Lease heir = state.leases().findLive(region.heir());
@@ -93,7 +86,9 @@ public final class Heirs {
             && fitness.canServe(home)
             && !state.isDraining(home)
             && !fitness.shouldStandAside(home.node().name())
-            && (heir == null || !fitness.isAtEase(heir) || fitness.isAtEase(home));
+            && (heir == null
+                || (!fitness.isCold(home.node().name())
+                    && (!fitness.isAtEase(heir) || fitness.isAtEase(home))));
     return goesHome ? home : heir;
   }
 

@@ -55,7 +55,8 @@ public final class WarmUp {
 
   private static EmbeddedChannel post(EmbeddedChannel connection, String target, String text) {
     byte[] body = text.getBytes(UTF_8);
-    String head = "POST " + target + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + body.length;
+    String head =
+        "POST " + target + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + body.length;
     connection.writeInbound(Unpooled.wrappedBuffer((head + "\r\n\r\n").getBytes(UTF_8), body));
     return connection;
   }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Picks leases for a batch of regions. A region joins others of its group, so that one request
  * reaches one node, unless that would unbalance the cluster. Otherwise it goes to the emptiest, of
- * its tenant's nodes if those are many. It looks at only as many leases as it needs, so its cost
+ * its tenant's nodes if those are many, or else of its tenant's cells. It looks at only as many leases as it needs, so its cost
  * does not grow with the cluster.
  */
 public final class OwnerChooser {
@@ -33,6 +33,9 @@ public final class OwnerChooser {
   private static final double TOLERANCE = 1.25;
 
   private static final int SLACK = 8;
+
+  /** A tenant on its usual most nodes fits into so many. */
+  private static final int FEW_CELLS = 4;
 
   private static final Comparator<Candidate> BY_EMPTINESS =
       Comparator.<Candidate>comparingInt(c -> c.regions)
@@ -61,6 +64,7 @@ public final class OwnerChooser {
   private final TenantSpread spread;
   private final Map<Region.Group, Candidate> lastChoice = new HashMap<>();
   private final Map<Integer, Set<Long>> cells = new HashMap<>();
+  private final double average;
   private final double ceiling;
 
   /** No lease that has not been seen owns fewer regions than this. */
@@ -75,7 +79,8 @@ public final class OwnerChooser {
     spread = new TenantSpread(state.regions());
     unseen = state.regions().ownersEmptiestFirst();
     int owners = Math.max(1, state.regions().countOwners());
-    ceiling = TOLERANCE * (state.regions().countOwned() + count) / owners + SLACK;
+    average = (double) (state.regions().countOwned() + count) / owners;
+    ceiling = TOLERANCE * average + SLACK;
     // No node takes much more than its share, so that many replay a failed node's log at once.
     share = Math.max(SLACK, Math.ceilDiv(2 * count, owners));
   }
@@ -112,7 +117,8 @@ public final class OwnerChooser {
   /** For a region that has no disks yet. */
   public long choose(Region.Group group) {
     Candidate familiar = familiar(group, _ -> true);
-    return give(familiar == null ? emptiest() : familiar, group);
+    Candidate chosen = familiar == null ? inCellsOf(group.databaseId()) : familiar;
+    return give(chosen == null ? emptiest() : chosen, group);
   }
 
   /** A region with disks stays in their cell unless that is full, so that no copy need follow. */
@@ -194,6 +200,28 @@ public final class OwnerChooser {
       }
     }
     return best;
+  }
+
+  /** The emptiest in the tenant's cells that has taken none yet, unless it is above average. */
+  private @Nullable Candidate inCellsOf(long databaseId) {
+    if (state.sites().countCells() <= FEW_CELLS) {
+      return null;
+    }
+    List<Integer> present =
+        spread.leases(databaseId).stream()
+            .flatMap(lease -> Stream.ofNullable(state.leases().find(lease)))
+            .map(lease -> state.cellOf(lease.node().name()))
+            .distinct()
+            .toList();
+    return present.size() > 2 * FEW_CELLS
+        ? null
+        : present.stream()
+            .flatMap(cell -> cells.computeIfAbsent(cell, this::leasesIn).stream())
+            .filter(lease -> state.regions().countOwnedBy(lease) <= average)
+            .flatMap(lease -> Stream.ofNullable(see(lease)))
+            .filter(candidate -> candidate.taken == 0 && hasRoom(candidate))
+            .min(BY_EMPTINESS)
+            .orElse(null);
   }
 
   private Candidate emptiest() {

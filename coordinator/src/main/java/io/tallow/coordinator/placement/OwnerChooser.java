@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Picks leases for a batch of regions. A region joins others of its group, so that one request
  * reaches one node, unless that would unbalance the cluster. Otherwise it goes to the emptiest, of
- * its tenant's nodes if those are many, or else of its tenant's cells. It looks at only as many leases as it needs, so its cost
- * does not grow with the cluster.
+ * its tenant's nodes if those are many, or else of its tenant's cells. It looks at only as many
+ * leases as it needs, so its cost does not grow with the cluster.
  */
 public final class OwnerChooser {
   /** How far above the average a node may be filled for the sake of keeping a group together. */

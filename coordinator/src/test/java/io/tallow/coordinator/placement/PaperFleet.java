@@ -274,8 +274,8 @@ final class PaperFleet implements Network {
       columnsSent +=
           orders.specs().stream().mapToLong(spec -> spec.schema().columns().size()).sum();
     }
-    if (request instanceof DeputyRequest.WatchCell orders && !diskAnswersNothing(host)) {
-      return (CompletableFuture<R>) watch(host, orders, timeout);
+    if (request instanceof DeputyRequest<?> errand && !diskAnswersNothing(host)) {
+      return (CompletableFuture<R>) deputize(host, errand, timeout);
     }
     return loop.sleep(Duration.ofMillis(request instanceof Probe probe ? probe.holdMillis() : 1))
         .thenCompose(_ ->
@@ -293,8 +293,7 @@ final class PaperFleet implements Network {
     return host.silent || host.diskIsSilent;
   }
 
-  /** A real deputy watches. Its other jobs are left to the leader. */
-  private CompletableFuture<?> watch(Host host, DeputyRequest.WatchCell orders, Duration timeout) {
+  private CompletableFuture<?> deputize(Host host, DeputyRequest<?> orders, Duration timeout) {
     if (host.deputy == null) {
       Network own =
           new Network() {

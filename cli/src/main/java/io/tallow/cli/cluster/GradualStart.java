@@ -9,13 +9,12 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * Lets nodes that start beside a serving cluster take only spare cores.
+ * Starts a folder's nodes in the order of need, and beside nodes that serve only on spare cores.
  *
  * <p>A starting JVM keeps nearly two cores busy for about a second. Voters and disk nodes start at
  * once, since the cluster survives no second failure without them. The work of storage nodes and
  * gateways has already gone to others, so these start as cores fall idle. If none does, they wait
- * for as long as a failover on busy cores lasts, and then start a few at a time anyway. After a
- * blackout nobody can be disturbed, and all start at once.
+ * for as long as a failover on busy cores lasts, and then start a few at a time anyway.
  */
 final class GradualStart {
   private static final double CORES_OF_A_START = 1.5;
@@ -30,11 +29,31 @@ final class GradualStart {
   private static final int LOOKS_BEFORE_FORCED_STARTS = 12;
   private static final int LOOKS_BETWEEN_FORCED_STARTS = 3;
 
+  /** What is down, which says whom a start can disturb. */
+  enum Outage {
+    /** Most of the folder's nodes serve on these cores. */
+    FEW_NODES,
+    /** The cluster serves on other cores, so those that wait all start at the first turn. */
+    HOST,
+    /** Nobody serves, so nobody waits. */
+    CLUSTER;
+
+    static Outage of(Layout layout) {
+      if (2 * layout.nodes().stream().filter(Member::running).count() > layout.nodes().size()) {
+        return FEW_NODES;
+      }
+      return layout.withRole(NodeKind.COORDINATOR).size() == layout.coordinators().size()
+          ? CLUSTER
+          : HOST;
+    }
+  }
+
   /** Watches this process's cores for a while, and gives how many were idle. */
   interface Cores {
     double idleDuring(Duration time) throws IOException;
   }
 
+  private final Outage outage;
   private final Cores cores;
   private final int forcedAtOnce;
   private final double leftIdle;
@@ -45,22 +64,17 @@ final class GradualStart {
   private int turns;
 
   GradualStart(Layout layout) {
-    this(isBlackout(layout), Runtime.getRuntime().availableProcessors(), GradualStart::idleDuring);
+    this(Outage.of(layout), Runtime.getRuntime().availableProcessors(), GradualStart::idleDuring);
   }
 
-  GradualStart(boolean isBlackout, int coreCount, Cores cores) {
+  GradualStart(Outage outage, int coreCount, Cores cores) {
+    this.outage = outage;
     this.cores = cores;
     forcedAtOnce = Math.ceilDiv(coreCount, CORES_FOR_EACH_FORCED_START);
     leftIdle = SHARE_LEFT_IDLE * coreCount;
     // A small host never has that many idle.
     coresOfAStart = Math.min(CORES_OF_A_START, coreCount / 2.0);
-    turns = isBlackout ? Integer.MAX_VALUE : forcedAtOnce;
-  }
-
-  /** One host of several cannot tell. Its cores are then idle, so pacing delays it little. */
-  private static boolean isBlackout(Layout layout) {
-    return layout.withRole(NodeKind.COORDINATOR).size() == layout.coordinators().size()
-        && 2 * layout.nodes().stream().filter(Member::running).count() <= layout.nodes().size();
+    turns = outage == Outage.CLUSTER ? Integer.MAX_VALUE : forcedAtOnce;
   }
 
   boolean mustWait(NodeKind kind) {
@@ -74,6 +88,9 @@ final class GradualStart {
       boolean isForced =
           ++looks >= LOOKS_BEFORE_FORCED_STARTS && inVain >= LOOKS_BETWEEN_FORCED_STARTS;
       turns = Math.max((int) Math.round(spare / coresOfAStart), isForced ? forcedAtOnce : 0);
+      if (turns > 0 && outage == Outage.HOST) {
+        turns = Integer.MAX_VALUE;
+      }
     }
     turns--;
   }

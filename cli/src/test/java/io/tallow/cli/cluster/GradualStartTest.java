@@ -6,6 +6,7 @@ import static io.tallow.cli.server.NodeKind.GATEWAY;
 import static io.tallow.cli.server.NodeKind.STORAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.cli.cluster.GradualStart.Outage;
 import io.tallow.cli.server.NodeKind;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,26 +22,31 @@ class GradualStartTest {
 
   @Test
   void onFullCoresOnlyVotersAndDisksStartAtOnceButEveryNodeStarts() throws IOException {
-    assertThat(startTimes(false, _ -> 0))
+    assertThat(startTimes(Outage.FEW_NODES, _ -> 0))
         .containsExactly(0L, 0L, 0L, 3000L, 3000L, 3750L, 3750L, 4500L);
   }
 
   @Test
   void theOthersStartAsCoresFallIdle() throws IOException {
-    assertThat(startTimes(false, time -> time <= 250 ? 3 : 8.5))
+    assertThat(startTimes(Outage.FEW_NODES, time -> time <= 250 ? 3 : 8.5))
         .containsExactly(0L, 0L, 0L, 500L, 500L, 500L, 500L, 750L);
   }
 
   @Test
-  void afterABlackoutAllStartAtOnce() throws IOException {
-    assertThat(startTimes(true, _ -> 0)).containsOnly(0L);
+  void aHostWithCoresOfItsOwnOnlyGivesVotersAndDisksAHeadStart() throws IOException {
+    assertThat(startTimes(Outage.HOST, time -> time == 750 ? 4 : 0))
+        .containsExactly(0L, 0L, 0L, 750L, 750L, 750L, 750L, 750L);
   }
 
-  private List<Long> startTimes(boolean isBlackout, LongToDoubleFunction idleAt)
-      throws IOException {
+  @Test
+  void afterABlackoutAllStartAtOnce() throws IOException {
+    assertThat(startTimes(Outage.CLUSTER, _ -> 0)).containsOnly(0L);
+  }
+
+  private List<Long> startTimes(Outage outage, LongToDoubleFunction idleAt) throws IOException {
     var pace =
         new GradualStart(
-            isBlackout,
+            outage,
             16,
             time -> {
               millis += time.toMillis();

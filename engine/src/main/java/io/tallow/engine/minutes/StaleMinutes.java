@@ -228,13 +228,63 @@ public final class StaleMinutes {
     return farms;
   }
 
+  /** Some of the {@link #keys}, in whole farms, and how many series those are known to have. */
+  public record Part(List<KeyRange> keys, long series) {}
+
+  /** Cuts the keys between farms, so that each part has about so many series or a single farm. */
+  public List<Part> partsOf(long mostSeries) {
+    List<Part> parts = new ArrayList<>();
+    List<KeyRange> own = new ArrayList<>();
+    long count = 0;
+    synchronized (window) {
+      for (KeyRange keys : staleKeys) {
+        long first = keys.first();
+        for (var farm :
+            window
+                .farms
+                .subMap(MinuteWindow.firstKeyOf(first), true, keys.last(), true)
+                .entrySet()) {
+          int more = farm.getValue().series.size();
+          if (count > 0 && count + more > mostSeries) {
+            if (farm.getKey() > first) {
+              own.add(new KeyRange(first, farm.getKey() - 1));
+              first = farm.getKey();
+            }
+            parts.add(new Part(List.copyOf(own), count));
+            own.clear();
+            count = 0;
+          }
+          count += more;
+        }
+        own.add(new KeyRange(first, keys.last()));
+      }
+    }
+    parts.add(new Part(own, count));
+    return parts;
+  }
+
   /**
-   * Takes the totals of the {@link #keys} in some whole minutes.
+   * Notes that all parts were refreshed in some minutes, so that every farm with rows is listed.
+   */
+  public void finishParts(TimeSet times) {
+    synchronized (window) {
+      if (staleKeys.contains(region) && !window.isDropped) {
+        times.ranges().forEach(each -> new Refreshed(window.others, minutesOf(each)).finish());
+      }
+    }
+  }
+
+  private long minutesOf(TimeSet.Range times) {
+    return window.setOf(Minutes.of(times.first()), Minutes.of(times.last()));
+  }
+
+  /**
+   * Takes the totals of the {@link #keys}, or of a part of them, in some whole minutes.
    *
    * @param found has a group for each series and minute. Its aggregates are the query's distinct
    *     ones, and then the seconds with rows.
    */
-  public void refresh(TimeSet.Range times, ScanResult.Partial found) {
+  public void refresh(List<KeyRange> keys, TimeSet.Range times, ScanResult.Partial found) {
     synchronized (window) {
       FarmMinutes[] farms = new FarmMinutes[found.keyCount()];
       int[] numbers = new int[farms.length];
@@ -244,9 +294,9 @@ public final class StaleMinutes {
         farms[key] = window.listedFarmOf(tags.key(query.table().firstTagId()));
         numbers[key] = farms[key].numberOf(tagSet, 0, tagSet.length, query.table().firstTagId());
       }
-      long minutes = window.setOf(Minutes.of(times.first()), Minutes.of(times.last()));
+      long minutes = minutesOf(times);
       Map<FarmMinutes, Refreshed> byFarm = new HashMap<>();
-      farmsIn(staleKeys).forEach(farm -> byFarm.put(farm, new Refreshed(farm, minutes)));
+      farmsIn(keys).forEach(farm -> byFarm.put(farm, new Refreshed(farm, minutes)));
       for (int group = 0; group < found.size(); group++) {
         int key = found.keyOfGroup()[group];
         long minute = Minutes.of(found.bucketOfGroup()[group]);

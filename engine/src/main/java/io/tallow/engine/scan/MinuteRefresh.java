@@ -101,35 +101,70 @@ final class MinuteRefresh {
         due.hasStarted() || due.series() == 0
             ? view.densityBetween(query.minTime(), query.maxTime()).series()
             : due.series();
-    CompletableFuture<Boolean> whole = refresh(due, due.times(), series);
+    CompletableFuture<?> whole =
+        refreshNewest(due, due.keys(), due.times(), series)
+            .thenCompose(rest -> refreshByFarms(due, rest));
     return due.keysOfPartialMinute().isEmpty()
         ? whole
         : whole.thenCompose(_ -> refreshPartialMinute(due));
   }
 
-  /** Takes the newest minutes first, and as many at once as fit in memory. */
-  private CompletableFuture<Boolean> refresh(StaleMinutes due, TimeSet left, long series) {
-    if (left.isEmpty() || due.isDropped()) {
+  /** The minutes that are still to do, and about how many series they have. */
+  private record Rest(TimeSet times, long series) {}
+
+  /**
+   * The newest minutes have shown how large each farm is. The others are taken a few farms at a
+   * time, since each cut in time makes every series be found, and its chunk decoded, once more.
+   */
+  private CompletableFuture<?> refreshByFarms(StaleMinutes due, Rest rest) {
+    if (rest.times.isEmpty()) {
       return completedFuture(true);
+    }
+    long minutes = (rest.times.last() - rest.times.ranges().getFirst().first()) / MINUTE + 1;
+    List<StaleMinutes.Part> parts = due.partsOf(mostGroups() / minutes);
+    return Futures.inLanes(
+            parts,
+            1,
+            (_, part) -> {
+              long series = Math.max(part.series(), rest.series / parts.size());
+              return refreshAll(due, part.keys(), new Rest(rest.times, series));
+            })
+        .thenRun(() -> due.finishParts(rest.times));
+  }
+
+  private CompletableFuture<Boolean> refreshAll(StaleMinutes due, List<KeyRange> keys, Rest rest) {
+    return rest.times.isEmpty()
+        ? completedFuture(true)
+        : refreshNewest(due, keys, rest.times, rest.series)
+            .thenCompose(next -> refreshAll(due, keys, next));
+  }
+
+  /** Takes as many of the newest minutes as fit in memory. */
+  private CompletableFuture<Rest> refreshNewest(
+      StaleMinutes due, List<KeyRange> keys, TimeSet left, long series) {
+    if (left.isEmpty() || due.isDropped()) {
+      return completedFuture(new Rest(TimeSet.NONE, 0));
     }
     List<Aggregate> aggregates = new ArrayList<>(aggregates());
     aggregates.add(new Aggregate(Aggregate.Function.SECONDS_WITH_ROWS, time(), null));
-    long bytes = Math.min(MOST_BYTES, allotment.memory().largest() / 2 / scanner.parallelism());
-    long count =
-        Math.clamp(
-            bytes / (Math.max(1, series) * aggregates.size() * BYTES_PER_STATE), 1, IN_WINDOW);
+    long count = Math.clamp(mostGroups() / Math.max(1, series), 1, IN_WINDOW);
     var piece =
         new TimeSet.Range(
             Math.max(left.ranges().getLast().first(), left.last() + 1 - count * MINUTE),
             left.last());
     return scan(
-            due.keys(),
+            keys,
             piece,
             groupsOf(query.table().tagIds(), MINUTE, aggregates),
-            found -> due.refresh(piece, found))
-        .thenCompose(seen ->
-            refresh(
-                due, left.within(Long.MIN_VALUE, piece.first() - 1), Math.max(seen, series / 8)));
+            found -> due.refresh(keys, piece, found))
+        .thenApply(seen ->
+            new Rest(left.within(Long.MIN_VALUE, piece.first() - 1), Math.max(seen, series / 8)));
+  }
+
+  /** Returns for how many pairs of a series and a minute one piece has room. */
+  private long mostGroups() {
+    long bytes = Math.min(MOST_BYTES, allotment.memory().largest() / 2 / scanner.parallelism());
+    return bytes / ((query.distinctMeasures().size() + 1) * BYTES_PER_STATE);
   }
 
   private CompletableFuture<?> refreshPartialMinute(StaleMinutes due) {

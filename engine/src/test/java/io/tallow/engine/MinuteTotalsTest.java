@@ -237,7 +237,7 @@ class MinuteTotalsTest {
 
       assertThat(answers)
           .extracting(CompletableFuture::isDone)
-          .containsExactly(true, true, true, true, false, false);
+          .containsExactly(true, true, true, false, false, false);
       while (!turns.isEmpty()) {
         turns.remove().run();
       }

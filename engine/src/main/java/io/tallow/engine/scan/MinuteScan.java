@@ -46,7 +46,7 @@ final class MinuteScan {
    * About what starting totals costs, in scans of the region. Once scans have read as much instead,
    * they wait for the totals, so that a crowd of them at most doubles the work.
    */
-  private static final int SCANS_PER_START = 4;
+  private static final int SCANS_PER_START = 3;
 
   /** Keeps sums of times and minutes from overflowing. */
   private static final long FURTHEST_TIME = Long.MAX_VALUE / 8 * 7;

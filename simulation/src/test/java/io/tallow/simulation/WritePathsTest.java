@@ -106,7 +106,7 @@ final class WritePathsTest {
                   hasWindow ? "1 day" : "none",
                   random.nextBoolean() ? ", max_series = 100" : ""));
       run(
-          "CREATE TABLE t (time TIMESTAMPTZ, k TEXT, a BIGINT%s, b BIGINT%s, c BIGINT, PRIMARY KEY (k, time)) WITH (ttl = '%s')"
+          "CREATE TABLE t (time TIMESTAMPTZ, k TEXT, a BIGINT%s, b BIGINT%s, c FLOAT8, PRIMARY KEY (k, time)) WITH (ttl = '%s')"
               .formatted(
                   random.nextBoolean() ? " NOT NULL" : "",
                   byDefault == null ? "" : " DEFAULT " + byDefault,
@@ -263,8 +263,19 @@ final class WritePathsTest {
       return row;
     }
 
+    /** Column c holds each number as a turbine would send it, and so in a float cell. */
+    private static Double widened(Long number) {
+      return number == null ? null : Double.valueOf((float) (number + 0.1));
+    }
+
+    private static String spell(Map.Entry<String, Long> field, String ofInteger, String ofFloat) {
+      return field.getKey().equals("c")
+          ? widened(field.getValue()) + ofFloat
+          : field.getValue() + ofInteger;
+    }
+
     private Answer sendLines(List<Key> keys, Map<String, Long> fields) {
-      String given = fields.entrySet().stream().map(field -> field + "i").collect(joining(","));
+      String given = fields.entrySet().stream().map(field -> field.getKey() + "=" + spell(field, "i", "")).collect(joining(","));
       String lines =
           keys.stream()
               .map(key -> "t,k=%s %s %d".formatted(key.tag(), given, nanosOf(key)))
@@ -275,7 +286,7 @@ final class WritePathsTest {
 
     private String statement(Way way, List<Key> keys, Map<String, Long> fields) {
       String given =
-          fields.values().stream().map(value -> value + "::bigint").collect(joining(", "));
+          fields.entrySet().stream().map(field -> spell(field, "::bigint", "::float8")).collect(joining(", "));
       String list =
           keys.stream()
               .map(key -> "(TIMESTAMPTZ '%s', '%s', %s)".formatted(timeOf(key), key.tag(), given))
@@ -337,13 +348,15 @@ final class WritePathsTest {
       List<List<Object>> expected = new ArrayList<>();
       model.forEach((key, row) ->
           expected.add(
-              Arrays.asList(nanosOf(key), key.tag(), row.get("a"), row.get("b"), row.get("c"))));
+              Arrays.asList(nanosOf(key), key.tag(), row.get("a"), row.get("b"), widened(row.get("c")))));
       assertThat(answer.rows().rows())
           .as(() -> database + "." + table + " after " + history())
           .containsExactlyInAnyOrderElementsOf(expected);
       if (table.equals("t")) {
         // In InfluxQL a row without fields is no point.
         expected.removeIf(row -> row.stream().skip(2).allMatch(Objects::isNull));
+        // Its reader here gives a fraction as text.
+        expected.forEach(row -> row.set(4, Objects.toString(row.get(4), null)));
         Answer points =
             client.untilDecided(() -> client.influxQl(database, "SELECT k, a, b, c FROM t"));
         assertThat(points.rows().rows())

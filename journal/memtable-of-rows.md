@@ -1,5 +1,7 @@
 # A memtable of rows, not columns
 
+Steady rows have since moved from these chains into [blocks](blocks-in-the-memtable.md).
+
 Figures are from `EngineBenchmark`, in one thread's processor time, on a shared 32-core machine whose load average was between
 25 and 150. Repeats differed by up to half. Compared variants ran at the same moment.
 

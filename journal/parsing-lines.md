@@ -44,6 +44,24 @@ byte interner, remembered each name's column, and stopped copying plain strings 
 
 It was kept, although small regular requests may have lost a tenth.
 
+## Straight into cells
+
+In 0.5.1 a short number was packed by the parser, unpacked by the encoder, checked again and packed as a cell. The parser now makes the cell, in one loop over the fields that are as predicted,
+and a line that has only such fields is copied into its row whole.
+
+These are the best of 400 rounds over 8 requests of 2,000 lines, from text to batches, on one thread of an AMD EPYC under a load average of about 60. The variants ran at the same time. Medians were half as much again.
+
+| ns a sample | 0.5.1's way | With [float cells](a-cell-for-floats.md) | And straight into cells |
+|---|---|---|---|
+| 20 short floats a line | 17.5 | 17.2 | **12.3** |
+| The same, with only the quick compiler | 43 | 44 | **34** |
+| TSBS cpu-only: 10 tags and 10 integers | 29 | 30 | 26 |
+| One field a line | 77 | 73 | 71 |
+| Marge's widened floats | 34 | 35 | 36 |
+
+A bare loop that validates almost nothing took 5.8 ns in a prototype, so wide lines went from three times that floor to twice. Over half of what is left is the arithmetic that checks and converts eight characters without a branch.
+The other shapes have flat profiles: tags are half of a TSBS line, and a widened float takes four divisions. Neither was worked on. `Long.compress` would take the point out in one step, but was not tried, since the quick compiler has no instruction for it.
+
 ## Wrong guesses
 
 - I expected 10 ns a sample, and that parsing would be most of ingest. It was 26% of the server's time; flushing was 42%.

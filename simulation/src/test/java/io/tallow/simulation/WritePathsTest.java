@@ -275,7 +275,10 @@ final class WritePathsTest {
     }
 
     private Answer sendLines(List<Key> keys, Map<String, Long> fields) {
-      String given = fields.entrySet().stream().map(field -> field.getKey() + "=" + spell(field, "i", "")).collect(joining(","));
+      String given =
+          fields.entrySet().stream()
+              .map(field -> field.getKey() + "=" + spell(field, "i", ""))
+              .collect(joining(","));
       String lines =
           keys.stream()
               .map(key -> "t,k=%s %s %d".formatted(key.tag(), given, nanosOf(key)))
@@ -286,7 +289,9 @@ final class WritePathsTest {
 
     private String statement(Way way, List<Key> keys, Map<String, Long> fields) {
       String given =
-          fields.entrySet().stream().map(field -> spell(field, "::bigint", "::float8")).collect(joining(", "));
+          fields.entrySet().stream()
+              .map(field -> spell(field, "::bigint", "::float8"))
+              .collect(joining(", "));
       String list =
           keys.stream()
               .map(key -> "(TIMESTAMPTZ '%s', '%s', %s)".formatted(timeOf(key), key.tag(), given))
@@ -348,7 +353,8 @@ final class WritePathsTest {
       List<List<Object>> expected = new ArrayList<>();
       model.forEach((key, row) ->
           expected.add(
-              Arrays.asList(nanosOf(key), key.tag(), row.get("a"), row.get("b"), widened(row.get("c")))));
+              Arrays.asList(
+                  nanosOf(key), key.tag(), row.get("a"), row.get("b"), widened(row.get("c")))));
       assertThat(answer.rows().rows())
           .as(() -> database + "." + table + " after " + history())
           .containsExactlyInAnyOrderElementsOf(expected);

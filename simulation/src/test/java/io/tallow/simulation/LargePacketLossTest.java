@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import io.tallow.wire.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
@@ -44,6 +45,53 @@ final class LargePacketLossTest {
     }
 
     assertThat(rows()).isEqualTo(2);
+  }
+
+  /** No large write reaches its log, so it never finds that it cannot reach its disks. */
+  @Test
+  void aHostThatLosesThemFromGatewaysTooIsEmptiedUntilThatEnds() {
+    String owner = "storage-4";
+    if (!stage.ownerName(stage.now(region)).equals(owner)) {
+      stage.run(new Operation.MoveRegion(region.id(), owner));
+    }
+    stage.world.runFor(Duration.ofSeconds(5));
+    loseAllLargePackets("host-4");
+
+    long start = stage.world.nanoTime();
+    while (!stage.await(client.write(DATABASE, largeLine)).succeeded()) {
+      assertThat(Duration.ofNanos(stage.world.nanoTime() - start)).isLessThan(Duration.ofSeconds(12));
+    }
+    stage.world.runFor(Duration.ofSeconds(60));
+
+    assertThat(stage.results("failover")).hasSize(1);
+    assertThat(stage.regionsOn(owner)).isZero();
+    assertThat(stage.report("disk-4").doubt()).isEqualTo("host-4 loses large packets");
+    assertThat(rows()).isEqualTo(2);
+    stage.world.links().repair();
+    stage.until("it has regions again", () -> stage.regionsOn(owner) > 0);
+  }
+
+  @Test
+  void aLeaderThatLosesThemBlamesNoOtherHost() {
+    String host = stage.cluster.hostOf(stage.leader());
+    loseAllLargePackets(host);
+
+    for (int i = 0; i < 10; i++) {
+      stage.await(client.write(DATABASE, largeLine));
+      stage.world.runFor(Duration.ofSeconds(2));
+      assertThat(stage.state().nodes())
+          .filteredOn(node -> !node.identity().host().equals(host))
+          .noneMatch(node -> stage.state().leases().findLive(node.lease()) == null && node.role() == Role.STORAGE);
+    }
+  }
+
+  private void loseAllLargePackets(String host) {
+    List<Machine> jammed = stage.cluster.onHost(host);
+    for (Machine other : stage.cluster.machines()) {
+      if (!jammed.contains(other)) {
+        jammed.forEach(one -> stage.world.links().loseLargerThan(LARGEST_MESSAGE, one.address(), other.address()));
+      }
+    }
   }
 
   /** S12: three replicas lack the row, although it was acknowledged. */

@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import io.tallow.coordinator.state.Lease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.Address;
@@ -99,8 +100,33 @@ final class RelayTest {
     stage.until("it has a new lease", () -> stage.state().node("storage-5").lease() > lease);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void newNodesJoinWhileTheyAreCutFromTheLeader(long seed) {
+    begin(new Stage(seed, null, SimulatedCluster::holdRealElections));
+    Machine leader = stage.leader();
+    List<String> names = List.of("DISK", "STORAGE", "GATEWAY");
+    for (String name : names) {
+      stage.world.links().cutBothWays(stage.world.machine(name).address(), leader.address());
+      stage.cluster.addNode(name, Role.valueOf(name), "host-8");
+    }
+
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    assertThat(stage.leader()).isSameAs(leader);
+    assertThat(names).allMatch(name -> stage.state().findNode(name) != null);
+    Lease lease = stage.state().leases().findLive(stage.state().node("STORAGE").lease());
+    assertThat(lease.segments()).isNotEmpty();
+    assertThat(stage.timeToServe(List.of(stage.world.machine("GATEWAY"))))
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
   private void begin(long seed) {
-    stage = Stage.onSevenHosts(seed);
+    begin(Stage.onSevenHosts(seed));
+  }
+
+  private void begin(Stage given) {
+    stage = given;
     List<Address> coordinators =
         stage.cluster.machines(Role.COORDINATOR).stream().map(Machine::address).toList();
     stage

@@ -7,6 +7,18 @@ import org.jspecify.annotations.Nullable;
 public sealed interface PeerRequest<R> extends Request<R> {
   record Ping() implements PeerRequest<Done> {}
 
+  /** Comes back as it was sent, on a connection that probes do not share. */
+  @Since(6)
+  record Echo(String ballast) implements PeerRequest<Echo> {
+    /** Larger than a jumbo frame. */
+    public static final Echo LARGE = new Echo(" ".repeat(9_216));
+
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
   /** Asks which process an address leads to. Unlike a probe, it tells that process nothing. */
   @Since(4)
   record Identify() implements PeerRequest<Life> {}

@@ -146,7 +146,7 @@ public record Probe(
    * @param wallNanos the node's wall clock, which {@code Presence} fills in
    * @param cores the same
    * @param node who answers, unless that is a storage node, which proves it by its lease
-   * @param silentPeers some that owe it an answer and have missed a ping, or null if none has
+   * @param silentPeers some that have just missed a ping or left a call unanswered, or null
    * @param expiryNanos the time by which it hides rows, or {@link #UNKNOWN_TIME}. It is null from a
    *     node before 0.5.1.
    */

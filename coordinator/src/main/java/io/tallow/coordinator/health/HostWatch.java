@@ -33,6 +33,11 @@ final class HostWatch {
 
   long clockReadAt = Health.NEVER;
 
+  /** Whether it loses large packets, and when that was last tried. */
+  boolean isJammed;
+
+  long triedAt = Health.NEVER;
+
   /** Whether its cores are full, or much harder to get than other hosts'. */
   boolean isCrowded;
 

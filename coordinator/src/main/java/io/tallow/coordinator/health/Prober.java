@@ -1,5 +1,6 @@
 package io.tallow.coordinator.health;
 
+import io.tallow.model.version.Feature;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tallow.coordinator.CoordinatorConfig;
@@ -85,6 +86,7 @@ public final class Prober {
   private final ProbeHolds holds;
   private final Deputies deputies;
   private final CellReports cells;
+  private final PacketTrials trials;
   private final Listener listener;
   private final Map<String, Line> lines = new HashMap<>();
   private final Deque<Runnable> firstProbes = new ArrayDeque<>();
@@ -110,6 +112,7 @@ public final class Prober {
     advisor = new Advisor(committed, liveness, fitness, config.self());
     deputies = new Deputies(committed, health, config);
     cells = new CellReports(term, committed, health, deputies, this);
+    trials = new PacketTrials(term, health, config.self().host());
   }
 
   public Deputies deputies() {
@@ -415,11 +418,20 @@ public final class Prober {
     if (!wasHealthy && reply.healthy()) {
       listener.becameUsable(line.node);
     }
-    if (reply.silentPeers() != null && line.node.equals(config.self().name())) {
-      reply.silentPeers().forEach(peer -> cells.keep(health.byAddress.get(peer)));
+    if (reply.silentPeers() != null) {
+      reply.silentPeers().forEach(peer -> missedBy(line.node, health.byAddress.get(peer)));
     }
-    if (reply.silentPeers() != null && holds.areInTurns()) {
-      reply.silentPeers().forEach(peer -> hurry(health.byAddress.get(peer)));
+  }
+
+  private void missedBy(String observer, @Nullable NodeWatch peer) {
+    if (observer.equals(config.self().name())) {
+      cells.keep(peer);
+    }
+    if (holds.areInTurns()) {
+      hurry(peer);
+    }
+    if (Feature.PACKET_TRIALS.isOn(committed.version())) {
+      trials.suspect(peer);
     }
   }
 

@@ -41,6 +41,7 @@ final class Review {
 
   private final Blame blame;
   private final boolean disksAreToBlame;
+  private final boolean fewAreJammed;
 
   /**
    * Whether many hosts' answers do come, but late. A few of the leader's many connections then
@@ -99,6 +100,8 @@ final class Review {
       }
     }
     disksAreToBlame = useless.size() * 3 > storage && useless.stream().distinct().count() > 1;
+    fewAreJammed =
+        3 * health.hosts().stream().filter(host -> host.isJammed).count() <= health.hosts().size();
     health.anyCut = anyCut;
     health.strained = behind * 2 > storage;
     health.tight = waitingMore * 2 > storage;
@@ -250,6 +253,11 @@ final class Review {
       return dead("it cannot reach its disks");
     }
     Finding finding = blame.of(node);
+    if (node.host.isJammed && fewAreJammed) {
+      // A move would wait for orders and a flush that cannot get through.
+      HealthState verdict = node.identity.role() == Role.STORAGE ? HealthState.DEAD : HealthState.SLOW;
+      finding = new Finding(verdict, node.host.name + " loses large packets");
+    }
     // A sync is timed on the node's loop.
     node.hasSlowDisk =
         node.identity.role() != Role.STORAGE && !health.isBusy(node) && hasSlowDisk(node);

@@ -187,7 +187,7 @@ public final class Watchdog {
       return false;
     }
     // One that answers but cannot write keeps its lease if no other node would do better.
-    return node.uselessSince == Health.NEVER
+    return (node.uselessSince == Health.NEVER && !node.host.isJammed)
         || !health.isUp(node)
         || (state.regions().countOwnedBy(lease.id()) > 0
             && fitness.usable(Role.DISK).size() >= config.fewestCopies());

@@ -68,6 +68,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final Relocation relocation;
   private final FullStop fullStop;
   private final Archivist archivist;
+  private final Introductions introductions;
   private final LastHandOver lastHandOver = new LastHandOver();
   private final FaultySteps faultySteps = new FaultySteps();
   private Committed committed = new Committed();
@@ -92,6 +93,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     clocks = new HostClocks(loop);
     relocation = new Relocation(config);
     fullStop = new FullStop(loop);
+    introductions = new Introductions(environment, consensus);
     pages = new CatalogPages(loop, committed.history());
     syncTimer = new SyncTimer(environment);
     probeGaps = new ProbeGaps(environment.loop(), config);
@@ -380,8 +382,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
         return later != null ? later : pages.firstPage(fetch);
       }
     }
-    return new Introductions(environment.network(), consensus)
-        .pass(request, committed.cluster(), followed);
+    return introductions.pass(request, committed.cluster(), followed);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.raft;
 
+import io.tallow.wire.PeerRequest;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
@@ -16,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * sends {@link #BALLAST} to each peer and back.
  */
 final class LargePackets {
-  /** Larger than a jumbo frame. */
-  static final String BALLAST = " ".repeat(9_216);
+  static final String BALLAST = PeerRequest.Echo.LARGE.ballast();
 
   private static final long PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
 

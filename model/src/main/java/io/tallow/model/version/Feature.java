@@ -29,6 +29,9 @@ public enum Feature {
   /** In a cluster of several cells, one disk node talks to the leader for each. */
   DEPUTIES(6),
 
+  /** The leader finds out whether a host loses large packets. */
+  PACKET_TRIALS(6),
+
   /** A backup is one checkpoint, and a restore fills many tables at once. */
   CHECKPOINTS(6),
   /** The cluster can write an archive, and restore from one. */

@@ -519,6 +519,11 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
   }
 
   @Override
+  public Optional<Address> addressOf(String member) {
+    return link.addressOf(member);
+  }
+
+  @Override
   public void close() {
     link.close();
   }

@@ -44,6 +44,9 @@ final class Peer implements Destination {
   private static final int TICKS_TO_FORGET = 32;
   private static final long LATELY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** Longer than any probe is held. */
+  private static final long TROUBLE_NANOS = Duration.ofMillis(1200).toNanos();
+
   /** A detour that has lasted this long is a cut, and not a few lost packets. */
   private static final long CUT_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -75,6 +78,7 @@ final class Peer implements Destination {
   /** No waiting call is due before this. It spares most ticks a look at the calls. */
   private long firstDueAt;
 
+  private long troubledAt;
   private boolean failing;
   private boolean forgotten;
 
@@ -92,6 +96,7 @@ final class Peer implements Destination {
     destination = direct.destination(address);
     neededAt = loop.nanoTime();
     heardAt = neededAt - LATELY_NANOS;
+    troubledAt = heardAt;
     firstDueAt = neededAt;
   }
 
@@ -127,6 +132,11 @@ final class Peer implements Destination {
 
   boolean hasMissedPing() {
     return silentTicks > 1;
+  }
+
+  /** Whether it has just missed a ping or left a call unanswered, though it may answer pings now. */
+  boolean wasJustInTrouble(long now) {
+    return now - troubledAt < TROUBLE_NANOS;
   }
 
   boolean isUnreachable(long now) {
@@ -201,6 +211,7 @@ final class Peer implements Destination {
     }
     ping(relay);
     if (silentTicks > 1) {
+      troubledAt = now;
       if (relay != null) {
         ping(null);
       }
@@ -409,7 +420,14 @@ final class Peer implements Destination {
     @Override
     public void cancel() {
       if (end()) {
+        noteIfUnanswered();
         cancelTries();
+      }
+    }
+
+    private void noteIfUnanswered() {
+      if (isTimed(request) && loop.nanoTime() - dueAt > PING_LIMIT.toNanos()) {
+        troubledAt = loop.nanoTime();
       }
     }
 
@@ -433,6 +451,7 @@ final class Peer implements Destination {
       if (cause instanceof CallFailure unanswered) {
         if (attempt == tries && end()) {
           failing = true;
+          noteIfUnanswered();
           cancelTries();
           // An earlier try may have arrived, whatever became of this one.
           boolean inDoubt = tries > 1 && !unanswered.mayBeDelivered();

@@ -31,6 +31,7 @@ public final class PeerNetwork implements Network {
   private static final int MOST_COMPLAINTS = 64;
   private static final int MOST_TENDED_A_TICK = 64;
   private static final int MOST_EXAMINED = 32;
+  private static final int FEW_IN_TROUBLE = 16;
   private static final int RANDOM_RELAYS = 2;
 
   private final Loop loop;
@@ -182,6 +183,7 @@ public final class PeerNetwork implements Network {
     int known = 0;
     List<Peer> notable = new ArrayList<>();
     List<Peer> doubted = new ArrayList<>();
+    List<Address> justInTrouble = new ArrayList<>();
     for (int i = 0; i < peers.size(); i++) {
       Peer peer = peers.get(i);
       peer.punctuality.tick();
@@ -190,6 +192,8 @@ public final class PeerNetwork implements Network {
       }
       if (peer.hasMissedPing() && silentPeers.size() < MOST_COMPLAINTS) {
         silentPeers.add(peer.address);
+      } else if (peer.wasJustInTrouble(now)) {
+        justInTrouble.add(peer.address);
       }
       if (peer.relay() != null) {
         provenRelay = peer.relay();
@@ -203,6 +207,10 @@ public final class PeerNetwork implements Network {
         notable.add(peer);
       }
       troubled |= peer.hasDetour() || peer.punctuality.mayBeSlow();
+    }
+    // A few may be losing large packets. Many are more likely overloaded.
+    if (silentPeers.size() + justInTrouble.size() <= FEW_IN_TROUBLE) {
+      silentPeers.addAll(justInTrouble);
     }
     if (late > 1 && late > known / 2) {
       manyLateUntil = now + MANY_LATE_MEMORY.toNanos();

@@ -89,6 +89,7 @@ public final class PeerService implements Network.Handler {
     return switch (request) {
       case PeerRequest.Ping _ -> CompletableFuture.completedFuture(Done.DONE);
 
+      case PeerRequest.Echo echo -> CompletableFuture.completedFuture(echo);
       case Relay relay -> {
         if (!(relay.request() instanceof PeerRequest.Ping)) {
           Costs.countRelayedCall();

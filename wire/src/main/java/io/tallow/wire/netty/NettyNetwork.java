@@ -1,5 +1,7 @@
 package io.tallow.wire.netty;
 
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -49,6 +51,7 @@ public final class NettyNetwork implements Network {
   private final Map<Lane, Outbound> connections = new HashMap<>();
   private long lookedForIdleAt = System.nanoTime();
 
+  private @Nullable InetSocketAddress source;
   private volatile @Nullable Handler handler;
   private volatile @Nullable NettyNetwork forAppends;
 
@@ -95,6 +98,15 @@ public final class NettyNetwork implements Network {
       throw new IOException(
           "cannot listen on " + interfaceName + ":" + address.port() + ": " + cause, bound.cause());
     }
+  }
+
+  /**
+   * Has its calls leave from its own host's address, which must be a local one in numbers. A
+   * firewall can then tell apart hosts that share a machine. Call it before any call.
+   */
+  public NettyNetwork fromOwnAddress() {
+    source = new InetSocketAddress(InetAddress.ofLiteral(address.host()), 0);
+    return this;
   }
 
   /** Prepares an accepted connection to be run by this network's loop. */
@@ -201,7 +213,7 @@ public final class NettyNetwork implements Network {
               keepAlives,
               () -> connections.remove(lane));
       connections.put(lane, connection);
-      connection.open();
+      connection.open(source);
     }
     connection.noteUse();
     return connection;

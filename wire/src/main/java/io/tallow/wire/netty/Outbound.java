@@ -1,5 +1,6 @@
 package io.tallow.wire.netty;
 
+import java.net.InetSocketAddress;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -127,6 +128,8 @@ final class Outbound extends Link implements KeepAlives.Connection {
     }
   }
 
+  private @Nullable InetSocketAddress source;
+
   Outbound(
       Transport transport,
       NettyLoop loop,
@@ -142,7 +145,8 @@ final class Outbound extends Link implements KeepAlives.Connection {
     this.onClose = onClose;
   }
 
-  void open() {
+  void open(@Nullable InetSocketAddress from) {
+    source = from;
     loop.offload(() -> InetAddress.getByName(peer.host()))
         .thenAccept(this::connect)
         .exceptionally(failure -> {
@@ -269,7 +273,7 @@ final class Outbound extends Link implements KeepAlives.Connection {
                     channel.pipeline().addLast(Outbound.this);
                   }
                 })
-            .connect(host, peer.port());
+            .connect(new InetSocketAddress(host, peer.port()), source);
     connecting.addListener(result -> {
       if (!result.isSuccess()) {
         // If no socket could be made, Netty calls this on a thread of its own.

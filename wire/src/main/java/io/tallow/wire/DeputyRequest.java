@@ -1,5 +1,7 @@
 package io.tallow.wire;
 
+import java.time.Duration;
+import io.tallow.model.Column;
 import io.tallow.model.version.Since;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import java.util.List;
@@ -46,6 +48,35 @@ public sealed interface DeputyRequest<R> extends Request<R> {
       }
       return digest;
     }
+  }
+
+  /**
+   * Has orders completed and taken to their owner.
+   *
+   * @param outline its schemas have no columns
+   */
+  @Since(6)
+  record Order(
+      Address owner, StorageRequest.ApplyRegions outline, List<Columns> columns, long timeoutMillis)
+      implements DeputyRequest<StorageRequest.Applied> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /**
+   * A table's columns.
+   *
+   * @param key under which the deputy keeps this very list, or 0 if it need not
+   * @param columns null if they were sent before
+   */
+  @Since(6)
+  record Columns(long tableId, long key, @Nullable List<Column> columns) {
+    /** How many the leader counts on a deputy to keep, and for how long after its last order. */
+    public static final int MOST_KEPT = 100_000;
+
+    public static final Duration KEPT_FOR = Duration.ofSeconds(20);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.tallow.wire;
 
+import java.util.Objects;
+import io.tallow.model.Column;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.FoldedPage;
@@ -36,6 +38,20 @@ public sealed interface StorageRequest<R> extends Request<R> {
     public ApplyRegions(
         long lease, List<RegionSpec> specs, List<Closure> closures, List<Segment> log) {
       this(lease, specs, closures, log, null);
+    }
+
+    /** Gives each table these columns, by its id. A table's specs still share one schema. */
+    public ApplyRegions withColumns(Map<Long, List<Column>> columns) {
+      Map<Long, TableSchema> schemas = new HashMap<>();
+      List<RegionSpec> changed = new ArrayList<>();
+      for (RegionSpec spec : specs) {
+        changed.add(
+            spec.with(
+                schemas.computeIfAbsent(
+                    spec.schema().id(),
+                    id -> spec.schema().withColumns(Objects.requireNonNull(columns.get(id))))));
+      }
+      return new ApplyRegions(lease, changed, closures, log, revisions);
     }
 
     /**

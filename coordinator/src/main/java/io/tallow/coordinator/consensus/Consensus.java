@@ -35,6 +35,9 @@ public interface Consensus extends AutoCloseable {
   /** Tries to make another member the leader. Nothing is reported if it fails. */
   void handOver(String member);
 
+  /** Has the members bear a silent leader for seconds, from now and for a minute and a half. */
+  default void expectAFullLink() {}
+
   /** Whether a member reaches enough voters to lead, as far as this one knows. */
   default boolean couldLead(String member) {
     return true;

@@ -67,7 +67,7 @@ final class CellReports {
       cells.add(new Cell(cells.size()));
     }
     keptUntil.values().removeIf(until -> until < health.now);
-    fewAreLate = cells.stream().filter(Cell::isLate).count() <= FEW_CELLS;
+    fewAreLate = cells.stream().filter(Cell::isLate).count() <= FEW_CELLS && !health.seemsLinkFull();
     cells.forEach(Cell::review);
   }
 
@@ -76,10 +76,9 @@ final class CellReports {
     return Math.clamp(health.commonPause, health.inquiry / 2, health.patience / 4);
   }
 
-  /** The deputy's probe would undo its advice, or it has yet to answer in this life. */
+  /** The deputy's probe would undo its advice. */
   private static boolean isWithheld(NodeWatch node) {
-    return node.finding.verdict().isWorseThan(HealthState.SUSPECT)
-        || (node.reply == null && !node.isDelegated);
+    return node.finding.verdict().isWorseThan(HealthState.SUSPECT);
   }
 
   /** The first sign of a lost host is one late node, so its neighbours are asked at once. */
@@ -93,7 +92,9 @@ final class CellReports {
 
   /** Has the leader probe a node for some time, unless it has its hands full of such nodes. */
   void keep(@Nullable NodeWatch node) {
-    if (node != null && (keptUntil.size() < MOST_KEPT || keptUntil.containsKey(node))) {
+    if (node != null
+ && !health.seemsLinkFull()
+ && (keptUntil.size() < MOST_KEPT || keptUntil.containsKey(node))) {
       keptUntil.put(node, health.now + KEEP);
       prober.takeBack(node);
     }
@@ -144,6 +145,10 @@ final class CellReports {
     void awaitReport(NodeWatch own) {
       long late = health.now - dueAt;
       watches().filter(node -> node.isDelegated).forEach(node -> node.host.unreportedSince(dueAt));
+      if (health.seemsLinkFull()) {
+        prober.takeBack(own);
+        return;
+      }
       doubt(own, late);
       if (own.isMissed() || (fewAreLate && late > health.inquiry)) {
         takeBackAll();
@@ -255,6 +260,10 @@ final class CellReports {
     }
 
     void heard(Roster sent, List<Integer> withheld, CellReport report, long vouchedUntil) {
+      NodeWatch own = deputy == null ? null : health.find(deputy.name());
+      if (own != null) {
+        health.answeredLeader(own, health.now - dueAt);
+      }
       lastReport = report.id();
       reportedAt = health.now;
       BitSet unvouched = new BitSet();
@@ -275,7 +284,7 @@ final class CellReports {
         if (node == null) {
           continue;
         }
-        if (node.isDelegated || (!keptUntil.containsKey(node) && mayDelegate(node))) {
+        if (node.isDelegated || mayDelegate(node)) {
           node.host.lately.note(MILLISECONDS.toNanos(news.lateMillis()), health.now);
           prober.delegate(node, sent.members().get(news.member()).lease(), news.reply());
         } else if (news.reply().busy()) {
@@ -300,9 +309,14 @@ final class CellReports {
       }
     }
 
-    /** A report may be older than the doubt, so the node must have answered the leader since. */
+    /**
+     * A report may be older than the doubt, so the node must have answered the leader since. On a
+     * full link that may take long, and the deputy knows better.
+     */
     boolean mayDelegate(NodeWatch node) {
-      return !isWithheld(node) && !node.isTakenBack && health.now - node.dueAt < health.inquiry / 2;
+      boolean isCleared =
+          !keptUntil.containsKey(node) && !node.isTakenBack && health.now - node.dueAt < health.inquiry / 2;
+      return !isWithheld(node) && (isCleared || health.seemsLinkFull());
     }
 
     /** Returns null if the member has since left the cell, or has another life or lease. */

@@ -111,7 +111,7 @@ public final class Deputies {
     return watch != null
         && !disk.draining()
         && disk.identity().address().port() != 0
-        && health.isUp(watch)
+        && (health.isUp(watch) || (health.seemsLinkFull() && !watch.gone))
         && !watch.finding.verdict().isWorseThan(HealthState.SUSPECT);
   }
 

@@ -44,6 +44,7 @@ final class Health {
   /** The longest wait for any silence. */
   final long patience;
 
+  final OwnLink ownLink = new OwnLink();
   final DueAnswers dueAnswers = new DueAnswers();
   final Map<Address, NodeWatch> byAddress = new HashMap<>();
   private final Map<String, NodeWatch> nodes = new HashMap<>();
@@ -252,6 +253,17 @@ final class Health {
   /** True for all that fell silent together with a host, by the time that host is given up. */
   boolean isSilent(long nanos) {
     return nanos >= hostSilence / 2;
+  }
+
+  /** A node that was late for its deputy too, or has too much work, says nothing of the link. */
+  void answeredLeader(NodeWatch node, long lateBy) {
+    if (!node.isDead() && !node.isTakenBack && !isBusy(node)) {
+      ownLink.answered(node.host, lateBy, now);
+    }
+  }
+
+  boolean seemsLinkFull() {
+    return ownLink.seemsFull(now);
   }
 
   boolean isBehind(NodeWatch node) {

@@ -51,6 +51,11 @@ public final class Liveness {
     return watch != null && health.isUp(watch) && (watch.reply == null || watch.reply.healthy());
   }
 
+  /** Whether answers from many hosts have lately come late, as they do when packets are lost. */
+  public boolean seemsLinkFull() {
+    return health.seemsLinkFull();
+  }
+
   /** Whether enough of its log's replicas answer for a failover to finish (S12). */
   public boolean canSeal(Lease lease) {
     Segment open = lease.lastSegment();
@@ -105,6 +110,10 @@ public final class Liveness {
 
   public void termBeganAfter(Duration unwatched) {
     unwatchedBeforeTerm = unwatched;
+  }
+
+  Duration unwatchedBeforeTerm() {
+    return unwatchedBeforeTerm;
   }
 
   private long unvouchedFor(NodeWatch watch) {

@@ -16,6 +16,12 @@ import java.util.function.Supplier;
 public final class OpenConnections {
   private static final Duration PERIOD = Duration.ofMillis(500);
   private static final int PERIODS_A_ROUND = 20;
+  private static final int MOST_A_PERIOD = 50;
+
+  /** Among more nodes, the handshakes would hold up the first election and the work after it. */
+  private static final int FEW_NODES = 200;
+
+  private static final int PERIODS_AFTER_THE_START = 40;
 
   private final Environment environment;
   private final Supplier<Collection<Node>> nodes;
@@ -32,11 +38,13 @@ public final class OpenConnections {
   }
 
   private void connectSome() {
-    int periodsLeft = PERIODS_A_ROUND - periods++ % PERIODS_A_ROUND;
-    if (periodsLeft == PERIODS_A_ROUND) {
+    if (periods % PERIODS_A_ROUND == 0
+        && waiting.isEmpty()
+        && (periods >= PERIODS_AFTER_THE_START || nodes.get().size() <= FEW_NODES)) {
       nodes.get().forEach(node -> waiting.add(node.identity().address()));
     }
-    for (int count = Math.ceilDiv(waiting.size(), periodsLeft); count > 0; count--) {
+    int periodsLeft = PERIODS_A_ROUND - periods++ % PERIODS_A_ROUND;
+    for (int count = Math.min(MOST_A_PERIOD, Math.ceilDiv(waiting.size(), periodsLeft)); count > 0; count--) {
       environment.network().connect(waiting.remove());
     }
     start();

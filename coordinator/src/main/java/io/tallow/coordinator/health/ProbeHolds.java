@@ -60,9 +60,15 @@ final class ProbeHolds {
     return forStorage(node.host.nodes.size()) - random.nextInt(FIRST_MILLIS);
   }
 
-  /** Where deputies watch the cells, gateways would make most of the leader's packets. */
-  static int forGateway(int gateways) {
-    return Math.clamp(gateways * 1000L / GATEWAY_PROBES_A_SECOND, HOST_MILLIS, LONGEST_MILLIS);
+  /**
+   * Where deputies watch the cells, gateways would make most of the leader's packets. And few nodes
+   * call the leader, so it learns of a cut mostly from its own reports.
+   */
+  int besideDeputies(NodeWatch node, int gateways) {
+    if (node.identity.role() == Role.GATEWAY) {
+      return Math.clamp(gateways * 1000L / GATEWAY_PROBES_A_SECOND, HOST_MILLIS, LONGEST_MILLIS);
+    }
+    return node.identity.name().equals(leader) ? SHORTEST_MILLIS : millisFor(node);
   }
 
   /** A deputy has few nodes to ask, so they need not take turns. */

@@ -59,6 +59,9 @@ public final class Prober {
     /** Only the answer to the latest counts. */
     int probes;
 
+    /** When the answer to the latest is due. */
+    long askedFor;
+
     long hurriedAt = Health.NEVER;
     int failuresInARow;
     boolean ended;
@@ -208,7 +211,8 @@ public final class Prober {
   /** Takes an answer that came through the node's deputy, and leaves the node to that deputy. */
   void delegate(NodeWatch watch, long lease, Probe.Reply reply) {
     Line line = lines.get(watch.identity.name());
-    if (line != null) {
+    // Until a new life or lease is committed, it has no probes, and the answer is about the last.
+    if (line != null && (watch.isDelegated || line.probes > 0)) {
       line.probes++;
       watch.isDelegated = true;
       note(line, lease, reply, health.patience);
@@ -284,6 +288,7 @@ public final class Prober {
             node.role() == Role.STORAGE || node.role() == Role.GATEWAY,
             deputies.of(node));
     int number = ++line.probes;
+    line.askedFor = health.now + MILLISECONDS.toNanos(holdMillis);
     if (line.destination == null) {
       line.destination = term.destination(node.identity().address());
     }
@@ -391,10 +396,11 @@ public final class Prober {
   }
 
   private void answered(Line line, Probe probe, Probe.Reply reply) {
+    health.answeredLeader(line.watch, health.now - line.askedFor);
     boolean isSteered = probe.advice().standAside() || probe.advice().crowded();
     int hold =
-        line.watch.identity.role() == Role.GATEWAY && !isSteered && deputies.countCells() > 0
-            ? ProbeHolds.forGateway(committed.nodes(Role.GATEWAY).size())
+        deputies.countCells() > 0 && !isSteered
+            ? holds.besideDeputies(line.watch, committed.nodes(Role.GATEWAY).size())
             : holds.millisFor(line.watch);
     note(line, probe.lease(), reply, MILLISECONDS.toNanos(hold));
     probe(line, hold);

@@ -110,9 +110,9 @@ final class Review {
 
     health.commonPause = health.sharedBy(health.manyHosts(), this::lateness);
     mayTheLinkBeFull =
-        health.isSilent(health.commonPause)
+        health.seemsLinkFull() || (health.isSilent(health.commonPause)
             && health.isSilent(
-                health.sharedBy(health.manyHosts(), host -> host.lately.longest(now)));
+                health.sharedBy(health.manyHosts(), host -> host.lately.longest(now))));
   }
 
   /** Takes whether an operator has taken a node out of use. */

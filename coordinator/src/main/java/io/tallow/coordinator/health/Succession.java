@@ -23,6 +23,9 @@ public final class Succession {
   /** Time for the followers to find out whether they are cut from the same nodes. */
   private static final Duration USUAL_CUT = Duration.ofSeconds(3);
 
+  /** After so long without a leader, every node is calling. */
+  private static final Duration LONG_ABSENCE = Duration.ofSeconds(2);
+
   private static final int GROWTH_OF_CUT = 4;
 
   private static final Duration WORK_WINDOW = Duration.ofMillis(400);
@@ -47,6 +50,7 @@ public final class Succession {
   private final String self;
   private final ClusterState state;
   private final Liveness liveness;
+  private final Fitness fitness;
   private final Consensus consensus;
   private final LastHandOver last;
   private int periodsCutOff;
@@ -64,12 +68,14 @@ public final class Succession {
       String self,
       ClusterState state,
       Liveness liveness,
+      Fitness fitness,
       Consensus consensus,
       LastHandOver last) {
     this.term = term;
     this.self = self;
     this.state = state;
     this.liveness = liveness;
+    this.fitness = fitness;
     this.consensus = consensus;
     this.last = last;
   }
@@ -86,7 +92,18 @@ public final class Succession {
         && startedAt - last.at < QUICK_RETURN.plus(longer.multipliedBy(2)).toNanos()) {
       cutAfterReturn = Collections.min(List.of(longer, STAY_AFTER_RELAPSE));
     }
+    if (liveness.unwatchedBeforeTerm().compareTo(LONG_ABSENCE) > 0) {
+      expectACrowd();
+    }
     term.every(PERIOD, this::check);
+  }
+
+  /** Thousands of nodes need the coordinators at once, and a new leader would begin all again. */
+  private void expectACrowd() {
+    if (state.sites().countCells() > 1) {
+      consensus.expectAFullLink();
+      liveness.health.ownLink.expectFull(liveness.health.now);
+    }
   }
 
   /**
@@ -138,10 +155,14 @@ public final class Succession {
   }
 
   private void check() {
+    if (fitness.isRecovering(Duration.ZERO)) {
+      expectACrowd();
+    }
     Node node = state.findNode(self);
     Finding own = liveness.finding(self);
     boolean isExcused = wasJustFullOfWork() && own.verdict() == HealthState.SLOW;
-    periodsCutOff = own.verdict() == HealthState.CUT_OFF ? periodsCutOff + 1 : 0;
+    boolean isCutOff = own.verdict() == HealthState.CUT_OFF && !liveness.seemsLinkFull();
+    periodsCutOff = isCutOff ? periodsCutOff + 1 : 0;
     if (periodsCutOff == 0 && term.nanoTime() - startedAt > STAY_AFTER_RELAPSE.toNanos()) {
       cutAfterReturn = USUAL_CUT;
     }

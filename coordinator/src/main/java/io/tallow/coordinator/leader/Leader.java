@@ -101,6 +101,7 @@ public final class Leader {
             config.self().name(),
             workspace.state(),
             workspace.liveness(),
+            workspace.fitness(),
             consensus,
             lastHandOver);
     reconciler = new Reconciler(workspace, membership);

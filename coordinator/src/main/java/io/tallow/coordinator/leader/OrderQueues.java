@@ -42,6 +42,7 @@ final class OrderQueues {
 
   private final Term term;
   private final OrderPace ownLink;
+  private final OrderWindow window;
   private final Map<Address, Owner> owners = new HashMap<>();
   private final SequencedSet<Owner> turns = new LinkedHashSet<>();
 
@@ -49,6 +50,15 @@ final class OrderQueues {
   OrderQueues(Term term, Supplier<List<Address>> followers) {
     this.term = term;
     ownLink = new OrderPace(term, followers, LATE_ON_OWN_LINK, this::send);
+    window = new OrderWindow(term, this::send);
+  }
+
+  int countOwnersWaiting() {
+    return turns.size();
+  }
+
+  OrderWindow window() {
+    return window;
   }
 
   void add(Address node, Waiting orders) {
@@ -63,7 +73,7 @@ final class OrderQueues {
   }
 
   private void send() {
-    while (!turns.isEmpty() && ownLink.room() > 0) {
+    while (!turns.isEmpty() && ownLink.room() > 0 && window.hasRoom()) {
       Owner owner = turns.removeFirst();
       long room = Math.min(ownLink.room(), owner.pace.room());
       Waiting first = owner.waiting.peek();

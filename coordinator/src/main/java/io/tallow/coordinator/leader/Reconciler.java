@@ -1,5 +1,8 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.state.Node;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.model.TableSchema;
 import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Fitness;
@@ -47,6 +50,9 @@ final class Reconciler {
   /** An owner that takes longer to release a region, or to answer at all, loses its lease (S4). */
   private static final Duration DEADLINE = Duration.ofSeconds(10);
 
+  /** A connection that keeps losing packets waits ever longer between its tries. */
+  private static final Duration DEADLINE_ON_A_FULL_LINK = Duration.ofMinutes(2);
+
   /** A late answer is dropped, so a time-out that stayed too short would never be met. */
   private static final Backoff TIMEOUTS = Backoff.doubling(CALL_TIMEOUT, DEADLINE);
 
@@ -54,6 +60,8 @@ final class Reconciler {
   private static final int SPEC_BYTES = 256;
 
   private static final long COLUMN_BYTES = 16;
+
+  private static final int FEW_OWNERS = 128;
 
   /** Keeps a message small, and lets a node start on the first regions while it reads the rest. */
   static final int SPECS_PER_CALL = 256;
@@ -93,11 +101,12 @@ final class Reconciler {
    *
    * @param since from when the owner's deadline runs
    * @param timeouts how many of those calls have timed out
+   * @param isFirst whether there were none. Only such a call may go through a deputy.
    */
-  private record Attempt(Known known, long since, int timeouts) {
+  private record Attempt(Known known, long since, int timeouts, boolean isFirst) {
     /** A wait for the leader's own loop or link must not count against the owner. */
     Attempt delayedBy(long nanos) {
-      return new Attempt(known, since + nanos, timeouts);
+      return new Attempt(known, since + nanos, timeouts, isFirst);
     }
   }
 
@@ -120,6 +129,9 @@ final class Reconciler {
     public long sendSome(long room) {
       List<Region> regions = new ArrayList<>();
       Set<Long> sentWhole = new HashSet<>();
+      Lease lease = committed.leases().findLive(leaseId);
+      OrderRoutes.Route route =
+          lease == null || !attempt.isFirst() ? null : routes.to(committed.node(lease.node().name()));
       long columns = 0;
       long bytes = 0;
       while (!isSent() && regions.size() < SPECS_PER_CALL && columns < COLUMNS_PER_CALL) {
@@ -129,11 +141,12 @@ final class Reconciler {
           if (bytes >= room && !sentWhole.contains(region.tableId())) {
             break;
           }
-          List<Column> ofTable = committed.catalog().table(region.tableId()).schema().columns();
+          TableSchema table = committed.catalog().table(region.tableId()).schema();
+          List<Column> ofTable = table.columns();
           regions.add(region);
           columns += ofTable.size();
           bytes += SPEC_BYTES;
-          if (!hasSchema(region, attempt.known()) && sentWhole.add(region.tableId())) {
+          if (!hasSchema(region, attempt.known()) && sentWhole.add(region.tableId()) && (route == null || !route.has(table))) {
             bytes +=
                 ofTable.stream().mapToLong(column -> COLUMN_BYTES + column.name().length()).sum();
           }
@@ -141,7 +154,7 @@ final class Reconciler {
         regionIds.remove();
       }
       boolean hasLeft =
-          send(leaseId, regions, withClosures, attempt.delayedBy(term.nanoTime() - queuedAt));
+          send(leaseId, regions, withClosures, attempt.delayedBy(term.nanoTime() - queuedAt), route, bytes);
       withClosures = false;
       return hasLeft ? bytes : 0;
     }
@@ -158,6 +171,7 @@ final class Reconciler {
   private final TableRounds tables;
   private final LoopShare repeats;
   private final OrderQueues queues;
+  private final OrderRoutes routes;
   private final ClusterState committed;
   private final NavigableSet<Long> changed = new TreeSet<>();
 
@@ -172,6 +186,7 @@ final class Reconciler {
     repeats = new LoopShare(term, () -> REPEATS_PERCENT);
     committed = workspace.committed().cluster();
     queues = new OrderQueues(term, this::followers);
+    routes = new OrderRoutes(term, membership.deputies(), this::isFlood);
   }
 
   private List<Address> followers() {
@@ -220,7 +235,7 @@ final class Reconciler {
       }
     }
     changed.clear();
-    var first = new Attempt(Known.CONFIRMED, term.nanoTime(), 0);
+    var first = new Attempt(Known.CONFIRMED, term.nanoTime(), 0, true);
     due.forEach((lease, regions) -> enqueue(lease, regions, true, first));
     tables.sendOrders();
   }
@@ -254,7 +269,7 @@ final class Reconciler {
   }
 
   /** Gives false if nothing was left to send. */
-  private boolean send(long leaseId, List<Region> regions, boolean withClosures, Attempt attempt) {
+  private boolean send(long leaseId, List<Region> regions, boolean withClosures, Attempt attempt, OrderRoutes.@Nullable Route route, long bytes) {
     Known known = attempt.known();
     Lease lease = committed.leases().findLive(leaseId);
     long index = committed.index();
@@ -284,9 +299,11 @@ final class Reconciler {
             closures,
             lease.segments(),
             revisions.isEmpty() ? null : List.copyOf(revisions.values()));
-    term.call(
-        lease.node().address(),
+    call(
+        committed.node(lease.node().name()),
         orders,
+        revisions.isEmpty() ? route : null,
+        bytes,
         timeoutOf(attempt),
         (reply, failure) -> {
           if (reply != null) {
@@ -304,12 +321,43 @@ final class Reconciler {
                 new Attempt(
                     known.after(orders, reply),
                     attempt.since(),
-                    attempt.timeouts() + (timedOut ? 1 : 0));
+                    attempt.timeouts() + (timedOut ? 1 : 0), false);
             repeatLater(queuedFor ->
                 followUp(lease, orders, index, reply != null, next.delayedBy(queuedFor)));
           }
         });
     return true;
+  }
+
+  private void call(
+      Node owner,
+      StorageRequest.ApplyRegions orders,
+      OrderRoutes.@Nullable Route route,
+      long bytes,
+      Duration usualTimeout,
+      Term.Callback<StorageRequest.Applied> callback) {
+    NodeIdentity first = route == null ? owner.identity() : route.deputy;
+    OrderWindow window = queues.window();
+    OrderWindow.Flight flight =
+        window.depart(
+            first.address(), route != null, bytes, () -> workspace.liveness().isUp(first.name()));
+    Duration timeout = window.isCrowded() ? OrderWindow.PATIENCE : usualTimeout;
+    Term.Callback<StorageRequest.Applied> ended =
+        (reply, failure) -> {
+          flight.end(reply != null);
+          callback.ended(reply, failure);
+        };
+    if (route == null) {
+      term.call(first.address(), orders, timeout, ended);
+    } else {
+      route.send(owner, orders, timeout, ended);
+    }
+  }
+
+  /** After a blackout, or the loss of many hosts. */
+  private boolean isFlood() {
+    return workspace.fitness().isRecovering(Duration.ZERO)
+        || queues.countOwnersWaiting() > FEW_OWNERS;
   }
 
   /** It grows with each time-out, but does not put off the owner's deadline. */
@@ -389,7 +437,8 @@ final class Reconciler {
         !orders.closures().isEmpty() && sentAt.remove(lease.id(), index) && !answered;
     boolean releasing = open.stream().anyMatch(r -> r.tenure().goal() == RegionSpec.Goal.RELEASE);
     long since = (answered && !releasing) || !isHeard(lease) ? term.nanoTime() : attempt.since();
-    if (term.nanoTime() - since > DEADLINE.toNanos()) {
+    Duration deadline = workspace.liveness().seemsLinkFull() ? DEADLINE_ON_A_FULL_LINK : DEADLINE;
+    if (term.nanoTime() - since > deadline.toNanos()) {
       membership.revoke(
           lease.id(), answered ? "it did not release a region" : "it ignores its orders");
     }
@@ -397,7 +446,7 @@ final class Reconciler {
         lease.id(),
         open.stream().map(Region::id).toList(),
         closuresOpen,
-        new Attempt(attempt.known(), since, attempt.timeouts()));
+        new Attempt(attempt.known(), since, attempt.timeouts(), false));
   }
 
   /**

@@ -22,6 +22,7 @@ final class Patience {
   private static final List<Duration> WAITS =
       IntStream.of(1, 1, 4, 8, 16, 30).mapToObj(USUAL::multipliedBy).toList();
 
+  private static final int STEPS_BEFOREHAND = 4;
   private static final long STEP_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final LongSupplier clock;
@@ -43,6 +44,11 @@ final class Patience {
   /** This member has lost the leadership without giving it away. */
   void deposed() {
     deposedAt = clock.getAsLong();
+  }
+
+  /** Takes the steps that would otherwise cost an election each. */
+  void raiseBeforehand() {
+    calmAt = clock.getAsLong() + Math.max(nanosUntilCalm(), STEPS_BEFOREHAND * STEP_NANOS);
   }
 
   long nanosUntilCalm() {

@@ -101,6 +101,13 @@ final class PeerLink {
     return watch != null && watch.isPresent(peer);
   }
 
+  void expectAFullLink() {
+    PeerWatch watch = peers;
+    if (watch != null) {
+      loop.execute(watch::expectAFullLink);
+    }
+  }
+
   boolean couldLead(String member) {
     PeerWatch watch = peers;
     return watch != null && watch.contenders().couldLead(member);

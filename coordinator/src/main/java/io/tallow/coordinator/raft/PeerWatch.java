@@ -141,6 +141,10 @@ final class PeerWatch {
     return FourVoters.areInForce(latest.values());
   }
 
+  void expectAFullLink() {
+    patience.raiseBeforehand();
+  }
+
   Candidacy candidacy() {
     return candidacy;
   }

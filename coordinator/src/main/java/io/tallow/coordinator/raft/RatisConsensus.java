@@ -113,6 +113,11 @@ public final class RatisConsensus implements Consensus {
   }
 
   @Override
+  public void expectAFullLink() {
+    link.expectAFullLink();
+  }
+
+  @Override
   public List<Member> members() {
     return link.members();
   }

@@ -343,6 +343,7 @@ final class PaperFleet implements Network {
       case PeerRequest.Relay relay ->
           new PeerRequest.Relayed(
               new byte[0], answersNothing(relay.to()) ? CallFailure.Kind.TIMED_OUT : null);
+      case PeerRequest.Echo echo -> echo;
       case DiskRequest.FenceLog _ -> new DiskRequest.Tail(host.bootId, 0, 0);
       case StorageRequest.ApplyRegions orders ->
           new StorageRequest.Applied(orders.specs().stream().map(this::obey).toList());

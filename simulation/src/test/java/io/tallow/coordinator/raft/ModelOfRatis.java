@@ -514,6 +514,11 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
   }
 
   @Override
+  public void expectAFullLink() {
+    link.expectAFullLink();
+  }
+
+  @Override
   public List<Member> members() {
     return link.members();
   }

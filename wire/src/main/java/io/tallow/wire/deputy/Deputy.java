@@ -22,6 +22,7 @@ public final class Deputy {
   private final Gatherer unhurried;
   private final Gatherer prompt;
   private final CellWatch cell;
+  private final ColumnCache columns;
   private final Feed feed;
   private final Spreader spreader;
   private final Surveyor surveyor;
@@ -30,6 +31,7 @@ public final class Deputy {
     unhurried = new Gatherer(loop, coordinator, UNHURRIED_GAP);
     prompt = new Gatherer(loop, coordinator, Duration.ZERO);
     cell = new CellWatch(loop, network);
+    columns = new ColumnCache(loop, network);
     feed = new Feed(loop, coordinator);
     surveyor = new Surveyor(network);
     spreader = new Spreader(network);
@@ -38,6 +40,7 @@ public final class Deputy {
   public CompletableFuture<?> handle(DeputyRequest<?> request) {
     return switch (request) {
       case DeputyRequest.WatchCell r -> cell.watch(r);
+      case DeputyRequest.Order r -> columns.deliver(r);
       case DeputyRequest.Forward r -> (r.unhurried() ? unhurried : prompt).add(r.request());
       case DeputyRequest.FollowCatalog r -> feed.follow(r.fetch());
       case DeputyRequest.Survey r -> surveyor.survey(r);

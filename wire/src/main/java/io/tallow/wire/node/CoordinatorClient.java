@@ -125,11 +125,7 @@ public final class CoordinatorClient {
    * time limit. The request may be carried out more than once, also after a failure.
    */
   public <R> CompletableFuture<R> call(CoordinatorRequest<R> request, Duration limit) {
-    // A deputy is only as current as the probes that name it.
-    CompletableFuture<R> forwarded =
-        deputy != null && loop.nanoTime() - probedAt < LONG_ABSENCE.toNanos()
-            ? deputyCalls.call(deputy, request, limit)
-            : null;
+    CompletableFuture<R> forwarded = deputy == null ? null : deputyCalls.call(deputy, request, limit);
     return forwarded == null ? callDirectly(request, limit) : forwarded;
   }
 
@@ -138,6 +134,10 @@ public final class CoordinatorClient {
     Call<R> call = new Call<>(request, limit);
     call.send();
     return call.reply;
+  }
+
+  long nanosSinceProbe() {
+    return loop.nanoTime() - probedAt;
   }
 
   /** The pause after a round in which all coordinators have refused. A leader's probe ends it. */

@@ -1,5 +1,7 @@
 package io.tallow.wire.node;
 
+import io.tallow.model.TallowException;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest;
@@ -34,6 +36,14 @@ final class DeputyCalls {
   /** The leader normally replaces a faulty deputy well within this. */
   private static final long AVOID_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A deputy is only as current as the probes that name it. */
+  private static final long CURRENT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long LEADERLESS_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** After this, it may be only the deputy that cannot find the coordinators. */
+  private static final long LONGEST_LEFT_NANOS = Duration.ofSeconds(30).toNanos();
+
   /** The deputy answers a poll without the leader, so no slow leader excuses it. */
   private static final Duration FEED_PATIENCE = Duration.ofMillis(FollowCatalog.HOLD_MILLIS + 200);
 
@@ -56,6 +66,12 @@ final class DeputyCalls {
     if (deputy.equals(avoided) && loop.nanoTime() - avoidedAt < AVOID_NANOS) {
       return null;
     }
+    if (coordinator.nanosSinceProbe() > CURRENT_NANOS) {
+      return isLeftToTheDeputy(request)
+          ? new Call<>(deputy, request, limit, limit)
+              .start(new Forward(request, true), answer -> answer.to(request))
+          : null;
+    }
     if (request instanceof FetchCatalog fetch && isPoll(fetch)) {
       return new Call<>(deputy, request, limit, FEED_PATIENCE)
           .start(new FollowCatalog(fetch), delta -> (R) delta);
@@ -66,6 +82,17 @@ final class DeputyCalls {
           .start(new Forward(request, unhurried), answer -> answer.to(request));
     }
     return null;
+  }
+
+  /**
+   * While there is no leader, only deputies keep asking for what can wait. Coordinators that start
+   * would otherwise spend their first seconds on thousands of handshakes.
+   */
+  private boolean isLeftToTheDeputy(CoordinatorRequest<?> request) {
+    long unprobed = coordinator.nanosSinceProbe();
+    return (isUnhurried(request) || request instanceof CoordinatorRequest.Register)
+        && unprobed > LEADERLESS_NANOS
+        && unprobed < LONGEST_LEFT_NANOS;
   }
 
   private static boolean isPoll(FetchCatalog fetch) {
@@ -106,6 +133,8 @@ final class DeputyCalls {
       call.whenComplete((answer, failure) -> {
         if (failure == null) {
           CompletableFuture.completedFuture(answer).thenApply(unwrap).whenComplete(this::end);
+        } else if (!(TallowException.unwrap(failure) instanceof CallFailure) && isLeftToTheDeputy(request)) {
+          end(null, failure);
         } else {
           deputyHasFailed = true;
           goDirectly();
@@ -117,11 +146,12 @@ final class DeputyCalls {
 
     void lookLater() {
       long left = began + patience - loop.nanoTime();
-      nextLook = loop.schedule(Duration.ofNanos(Math.clamp(left, 0, LOOK_NANOS)), this::look);
+      long wait = left > 0 ? Math.min(left, LOOK_NANOS) : LOOK_NANOS;
+      nextLook = loop.schedule(Duration.ofNanos(wait), this::look);
     }
 
     void look() {
-      if (loop.nanoTime() - began >= patience
+      if ((loop.nanoTime() - began >= patience && !isLeftToTheDeputy(request))
           || network.isSilent(deputy)
           || !deputy.equals(coordinator.deputy().orElse(null))) {
         goDirectly();

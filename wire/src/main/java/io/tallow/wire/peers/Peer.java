@@ -1,5 +1,6 @@
 package io.tallow.wire.peers;
 
+import java.util.function.BooleanSupplier;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
@@ -63,6 +64,7 @@ final class Peer implements Destination {
   final Punctuality punctuality = new Punctuality();
   private final Loop loop;
   private final Network direct;
+  private final BooleanSupplier mayBeOwnLink;
   private final Destination destination;
   private final Chain<Call<?>> calls = new Chain<>();
   private @Nullable Address relay;
@@ -89,7 +91,9 @@ final class Peer implements Destination {
   private int silentTicks;
   private int relayedTicks;
 
-  Peer(Loop loop, Network direct, Address address) {
+  /** {@code mayBeOwnLink} says whether so many peers need detours that its own link may be full. */
+  Peer(Loop loop, Network direct, Address address, BooleanSupplier mayBeOwnLink) {
+    this.mayBeOwnLink = mayBeOwnLink;
     this.loop = loop;
     this.direct = direct;
     this.address = address;
@@ -380,7 +384,7 @@ final class Peer implements Destination {
     }
 
     void sendAgain(long now) {
-      if (hasEnded || endsAt - now <= 0 || tries >= MOST_TRIES) {
+      if (hasEnded || endsAt - now <= 0 || tries >= MOST_TRIES || staysOnItsPath()) {
         return;
       }
       int attempt = ++tries;
@@ -406,9 +410,14 @@ final class Peer implements Destination {
           };
     }
 
+    /** The leader's orders are what fills its link, and a relay shares that link. */
+    private boolean staysOnItsPath() {
+      return (request instanceof StorageRequest.ApplyRegions || request instanceof DeputyRequest.Order) && mayBeOwnLink.getAsBoolean();
+    }
+
     private Sent sendTry(long now, Receiver<R> ofTry) {
       isWithWitness = witness != null && request instanceof Probe;
-      Address through = isWithWitness ? witness : relay;
+      Address through = isWithWitness ? witness : staysOnItsPath() ? null : relay;
       return through == null
           ? destination.send(request, now, endsAt, ofTry)
           : Destination.adapt(

@@ -32,6 +32,7 @@ public final class PeerNetwork implements Network {
   private static final int MOST_TENDED_A_TICK = 64;
   private static final int MOST_EXAMINED = 32;
   private static final int FEW_IN_TROUBLE = 16;
+  private static final int MOST_DETOURS_FOR_ORDERS = 16;
   private static final int RANDOM_RELAYS = 2;
 
   private final Loop loop;
@@ -56,6 +57,7 @@ public final class PeerNetwork implements Network {
 
   private volatile long lastTick;
   private long manyLateUntil;
+  private long manyDetoursUntil;
 
   public PeerNetwork(Loop loop, Network direct, Role role) {
     isVoter = role == Role.COORDINATOR || role == Role.ARBITER;
@@ -63,6 +65,7 @@ public final class PeerNetwork implements Network {
     this.direct = direct;
 
     manyLateUntil = loop.nanoTime();
+    manyDetoursUntil = manyLateUntil;
   }
 
   /** The coordinator that last probed this node. Any thread may ask. */
@@ -160,7 +163,7 @@ public final class PeerNetwork implements Network {
   private Peer peer(Address address) {
     Peer peer = byAddress.get(address);
     if (peer == null) {
-      peer = new Peer(loop, direct, address);
+      peer = new Peer(loop, direct, address, () -> manyDetoursUntil - loop.nanoTime() > 0);
       byAddress.put(address, peer);
       peers.add(peer);
     }
@@ -181,6 +184,7 @@ public final class PeerNetwork implements Network {
     boolean troubled = false;
     int late = 0;
     int known = 0;
+    int detours = 0;
     List<Peer> notable = new ArrayList<>();
     List<Peer> doubted = new ArrayList<>();
     List<Address> justInTrouble = new ArrayList<>();
@@ -195,6 +199,7 @@ public final class PeerNetwork implements Network {
       } else if (peer.wasJustInTrouble(now)) {
         justInTrouble.add(peer.address);
       }
+      detours += peer.hasDetour() ? 1 : 0;
       if (peer.relay() != null) {
         provenRelay = peer.relay();
       }
@@ -207,6 +212,9 @@ public final class PeerNetwork implements Network {
         notable.add(peer);
       }
       troubled |= peer.hasDetour() || peer.punctuality.mayBeSlow();
+    }
+    if (detours > MOST_DETOURS_FOR_ORDERS) {
+      manyDetoursUntil = now + MANY_LATE_MEMORY.toNanos();
     }
     // A few may be losing large packets. Many are more likely overloaded.
     if (silentPeers.size() + justInTrouble.size() <= FEW_IN_TROUBLE) {

@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import io.tallow.wire.CoordinatorRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
@@ -83,6 +84,28 @@ final class RecoveryTest {
 
     stage.settle();
     assertThat(stage.owners()).doesNotContain("storage-1");
+  }
+
+  @Test
+  void afterABlackoutAHostThatStaysDownTakesNoSlowStartersRegionsWithIt() {
+    stage = Stage.onSevenHosts(3);
+    Machine slow = stage.world.machine("storage-6");
+    int regions = stage.regionsOn("storage-6");
+    stage.stopLoad();
+    stage.cluster.machines().forEach(Machine::kill);
+    var log =
+        stage.cluster.holdStorageCalls(
+            (caller, request) -> caller.equals(slow) && request instanceof CoordinatorRequest.RollSegment);
+
+    stage.cluster.machines().stream()
+        .filter(machine -> !stage.cluster.hostOf(machine).equals("host-7"))
+        .forEach(stage.cluster::bootIfDown);
+    stage.world.runFor(Duration.ofSeconds(6));
+
+    assertThat(stage.regionsOn("storage-7")).isZero();
+    assertThat(stage.regionsOn("storage-6")).isPositive().isEqualTo(regions);
+    log.complete(null);
+    stage.settle();
   }
 
   @Test

@@ -17,7 +17,7 @@ final class Blackout {
   private static final long BLACKOUT_QUIET = 10 * Health.SECOND;
 
   /**
-   * The same, when only a few are missing and nothing on their hosts has started. A wrong guess
+   * The same for a node on whose host nothing has started, once most others serve. A wrong guess
    * costs only a failover.
    */
   private static final long ABSENT_HOST_QUIET = Health.SECOND;
@@ -30,6 +30,7 @@ final class Blackout {
   private @Nullable Set<String> returned = new HashSet<>();
 
   private long returnedAt;
+  private boolean mostServe;
 
   /** An answer from a lease below this shows that there was no blackout. */
   private long survivorsBelow;
@@ -64,26 +65,35 @@ final class Blackout {
       survivorsBelow = returned == null ? state.nextId() : survivorsBelow;
       returned = new HashSet<>();
       returnedAt = health.now;
-    } else if (health.now - returnedAt > blackoutQuiet(returned)
+    } else if (health.now - returnedAt > BLACKOUT_QUIET
         || returnedAreAllServing(canServe)) {
       returned = null;
     }
+    mostServe = returned != null && doMostServe(returned, canServe);
   }
 
-  private long blackoutQuiet(@Nullable Set<String> started) {
-    if (started == null) {
-      return 0;
-    }
-    List<NodeWatch> missing =
-        health.nodes().stream()
-            .filter(node ->
-                node.identity.role() == Role.STORAGE && !started.contains(node.identity.name()))
-            .toList();
-    boolean stayDown =
-        3 * missing.size() <= started.size()
-            && missing.stream()
-                .allMatch(node -> health.hostOf(node).nodes.stream().noneMatch(health::isUp));
-    return stayDown ? ABSENT_HOST_QUIET : BLACKOUT_QUIET;
+  /** Whether this node's regions should wait for it. */
+  boolean awaits(String node) {
+    NodeWatch watch = health.find(node);
+    boolean staysDown =
+        mostServe
+            && health.now - returnedAt > ABSENT_HOST_QUIET
+            && (watch == null || !hasStarted(watch.host));
+    return returned != null && !staysDown;
+  }
+
+  /** A host whose core is full of starting nodes is often late. */
+  private boolean hasStarted(HostWatch host) {
+    return health.isCold(host) || host.nodes.stream().anyMatch(health::isUp);
+  }
+
+  private boolean doMostServe(Set<String> started, Predicate<Lease> canServe) {
+    long serving =
+        state.leases().all().stream()
+            .filter(lease -> lease.id() >= survivorsBelow && canServe.test(lease))
+            .count();
+    int all = state.nodes(Role.STORAGE).size();
+    return 4 * started.size() >= 3 * all && 2 * serving > all;
   }
 
   private boolean returnedAreAllServing(Predicate<Lease> canServe) {

@@ -195,6 +195,11 @@ public final class Fitness {
     return blackout.isEnding();
   }
 
+  /** Whether a node's regions should wait for it, since it is likely to be starting too. */
+  public boolean isAwaited(String node) {
+    return blackout.awaits(node);
+  }
+
   /** Call it whenever the verdicts have been brought up to date. */
   void review() {
     blackout.follow(this::canServe);

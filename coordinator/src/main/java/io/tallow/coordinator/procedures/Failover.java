@@ -81,7 +81,7 @@ public sealed interface Failover extends Task {
                 promised.getFirst().id(), "release of region " + promised.getFirst().id());
       }
       String node = state.leases().get(leaseId).node().name();
-      boolean anywhere = !context.fitness().isAfterBlackout();
+      boolean anywhere = !context.fitness().isAwaited(node);
       Map<Long, Long> owners =
           anywhere ? heirsOf(context, regions) : atHome(context, node, regions);
       if (owners.isEmpty()) {

@@ -50,10 +50,11 @@ final class ColumnCache {
     }
     // Two leaders may each have filled their share.
     keepAtMost(2L * Columns.MOST_KEPT);
-    return network.call(
-        order.owner(),
-        order.outline().withColumns(byTable),
-        Duration.ofMillis(order.timeoutMillis()));
+    return network
+        .call(order.owner(), order.outline().withColumns(byTable), Duration.ofMillis(order.timeoutMillis()))
+        .exceptionally(failure -> {
+          throw TallowException.of(failure);
+        });
   }
 
   private void keep(Columns table) {

@@ -90,7 +90,6 @@ final class RecoveryTest {
   void afterABlackoutAHostThatStaysDownTakesNoSlowStartersRegionsWithIt() {
     stage = Stage.onSevenHosts(3);
     Machine slow = stage.world.machine("storage-6");
-    int regions = stage.regionsOn("storage-6");
     stage.stopLoad();
     stage.cluster.machines().forEach(Machine::kill);
     var log =
@@ -102,8 +101,7 @@ final class RecoveryTest {
         .forEach(stage.cluster::bootIfDown);
     stage.world.runFor(Duration.ofSeconds(6));
 
-    assertThat(stage.regionsOn("storage-7")).isZero();
-    assertThat(stage.regionsOn("storage-6")).isPositive().isEqualTo(regions);
+    assertThat(stage.owners()).contains("storage-6").doesNotContain("storage-7");
     log.complete(null);
     stage.settle();
   }

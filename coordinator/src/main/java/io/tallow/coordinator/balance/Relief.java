@@ -29,6 +29,9 @@ public final class Relief {
   /** Relays serve a node that is cut off, and a starved one may soon have given up enough. */
   private static final int MOVES_AT_ONCE_WITHOUT_HASTE = 4;
 
+  /** A try may look at every lease, and after a blackout every region may be opening. */
+  private static final int MOST_TRIES_A_ROUND = 64;
+
   private record Opening(long epoch, long since, long deadlineNanos) {}
 
   private final Term term;
@@ -69,11 +72,13 @@ public final class Relief {
   /**
    * An owner may be unable to open a region, as when it alone cannot reach the region's disks (S4).
    * Its time counts only while it has nothing else to blame, and each owner gets twice as long as
-   * the last, so that an opening that is merely slow succeeds in the end.
+   * the last, so that an opening that is merely slow succeeds in the end. On a full link, its
+   * orders may not even have left.
    */
   private void moveUnopened() {
     long now = term.nanoTime();
     Map<Long, Opening> stillOpening = new HashMap<>();
+    int tries = 0;
     for (Region region : state.regions().opening()) {
       Opening last = openings.get(region.id());
       long deadline = last == null ? FIRST_DEADLINE_NANOS : last.deadlineNanos();
@@ -81,9 +86,10 @@ public final class Relief {
       if (last == null
           || last.epoch() != region.epoch()
           || !owner.isLive()
+          || (liveness.seemsLinkFull() && !context.stalledOpenings().isStalled(region))
           || fitness.isBehind(owner.node().name())) {
         last = new Opening(region.epoch(), now, deadline);
-      } else if (now - last.since() > deadline && move(region, MoveRegion::unopened)) {
+      } else if (now - last.since() > deadline && tries++ < MOST_TRIES_A_ROUND && move(region, MoveRegion::unopened)) {
         last = new Opening(region.epoch(), now, 2 * deadline);
       }
       stillOpening.put(region.id(), last);

@@ -56,6 +56,11 @@ public final class Liveness {
     return health.seemsLinkFull();
   }
 
+  /** The leader's own orders take all that it allows them on its link. */
+  public void ordersFillLink() {
+    health.ownLink.filledByOrders(health.now);
+  }
+
   /** Whether enough of its log's replicas answer for a failover to finish (S12). */
   public boolean canSeal(Lease lease) {
     Segment open = lease.lastSegment();

@@ -19,10 +19,20 @@ final class OwnLink {
   private final SequencedMap<HostWatch, Long> lateAt = new LinkedHashMap<>();
 
   private long expectedAt = Health.NEVER;
+  private long ordersAt = Health.NEVER;
 
   /** Every node needs the coordinators now, and the first late answers must not be misread. */
   void expectFull(long now) {
     expectedAt = now;
+  }
+
+  void filledByOrders(long now) {
+    ordersAt = now;
+  }
+
+  /** Then the leader may seem slow to others, and so would its successor. */
+  boolean wasFilledByOrders(long now) {
+    return now - ordersAt < MEMORY;
   }
 
   /** An answer has come to the leader itself, so long after it was due. */

@@ -41,13 +41,15 @@ final class OrderQueues {
   }
 
   private final Term term;
+  private final Runnable onVolley;
   private final OrderPace ownLink;
   private final OrderWindow window;
   private final Map<Address, Owner> owners = new HashMap<>();
   private final SequencedSet<Owner> turns = new LinkedHashSet<>();
 
   /** The followers have little to do, so their receipts are late only if the link is full. */
-  OrderQueues(Term term, Supplier<List<Address>> followers) {
+  OrderQueues(Term term, Supplier<List<Address>> followers, Runnable onVolley) {
+    this.onVolley = onVolley;
     this.term = term;
     ownLink = new OrderPace(term, followers, LATE_ON_OWN_LINK, this::send);
     window = new OrderWindow(term, this::send);
@@ -85,6 +87,9 @@ final class OrderQueues {
         owner.pace.sent(bytes);
         ownLink.sent(bytes);
         turns.add(owner);
+        if (ownLink.room() == 0) {
+          onVolley.run();
+        }
       }
     }
   }

@@ -185,7 +185,7 @@ final class Reconciler {
     tables = new TableRounds(workspace, membership.deputies());
     repeats = new LoopShare(term, () -> REPEATS_PERCENT);
     committed = workspace.committed().cluster();
-    queues = new OrderQueues(term, this::followers);
+    queues = new OrderQueues(term, this::followers, workspace.liveness()::ordersFillLink);
     routes = new OrderRoutes(term, membership.deputies(), this::isFlood);
   }
 

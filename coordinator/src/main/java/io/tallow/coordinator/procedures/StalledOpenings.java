@@ -44,7 +44,7 @@ public final class StalledOpenings {
     reports.remove(regionId);
   }
 
-  boolean isStalled(Region region) {
+  public boolean isStalled(Region region) {
     Report report = reports.get(region.id());
     return report != null
         && report.epoch == region.epoch()

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.health;
 
+import java.util.stream.Collectors;
 import static io.tallow.coordinator.health.Fitness.SATURATED;
 import static io.tallow.coordinator.health.Health.NEVER;
 import static io.tallow.coordinator.health.Health.SECOND;
@@ -313,7 +314,9 @@ final class Review {
             && !health.strained
             && !health.tight
             && disks.stream().filter(health::isBusy).count() * 3 <= disks.size();
-    return standOut ? Set.copyOf(far) : Set.of();
+    // Where all links lose packets, one node's rounds are over the limit by chance.
+    long limit = TIMES_THE_USUAL * usualSync(Role.STORAGE);
+    return far.stream().filter(node -> standOut && syncMillis(node) > limit).collect(Collectors.toSet());
   }
 
   private boolean hasSlowDisk(NodeWatch node) {

@@ -71,6 +71,11 @@ final class ProbeHolds {
     return node.identity.name().equals(leader) ? SHORTEST_MILLIS : millisFor(node);
   }
 
+  /** After a blackout, thousands of nodes may be waiting for their leases. */
+  int untilConfirmed() {
+    return health.seemsLinkFull() ? LONGEST_MILLIS : FIRST_MILLIS;
+  }
+
   /** A deputy has few nodes to ask, so they need not take turns. */
   int forStorage(int nodesOnHost) {
     int hold = Math.max(nodesOnHost * FIRST_MILLIS, health.nodes().size() / NODES_A_MILLISECOND);

@@ -314,7 +314,7 @@ public final class Prober {
             // A new lease is of no use until its node has confirmed it.
             probe(
                 line,
-                line.watch.reply == null ? ProbeHolds.FIRST_MILLIS : holds.millisFor(line.watch));
+                line.watch.reply == null ? holds.untilConfirmed() : holds.millisFor(line.watch));
           }
         });
   }

@@ -1,5 +1,6 @@
 package io.tallow.wire.deputy;
 
+import io.tallow.wire.CallFailure;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.Column;
@@ -53,7 +54,9 @@ final class ColumnCache {
     return network
         .call(order.owner(), order.outline().withColumns(byTable), Duration.ofMillis(order.timeoutMillis()))
         .exceptionally(failure -> {
-          throw TallowException.of(failure);
+          throw TallowException.unwrap(failure) instanceof CallFailure call
+ ? new TallowException(ErrorCode.UNAVAILABLE, "the owner did not answer: " + call.kind())
+ : TallowException.of(failure);
         });
   }
 

@@ -73,7 +73,7 @@ final class ProbeHolds {
 
   /** After a blackout, thousands of nodes may be waiting for their leases. */
   int untilConfirmed() {
-    return health.seemsLinkFull() ? LONGEST_MILLIS : FIRST_MILLIS;
+    return health.seemsLinkFull() ? 2 * HOST_MILLIS : FIRST_MILLIS;
   }
 
   /** A deputy has few nodes to ask, so they need not take turns. */

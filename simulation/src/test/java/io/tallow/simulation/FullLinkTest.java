@@ -1,26 +1,26 @@
 package io.tallow.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.tallow.wire.StorageRequest;
-import io.tallow.wire.DeputyRequest;
-import java.util.Objects;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.raft.SimulatedVoters;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.DeputyRequest;
 import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two cells whose nodes all need the coordinators at once. */
 final class FullLinkTest {

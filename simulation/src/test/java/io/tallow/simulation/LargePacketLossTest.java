@@ -1,9 +1,9 @@
 package io.tallow.simulation;
 
-import io.tallow.wire.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.SimulatedVolume;
@@ -59,7 +59,8 @@ final class LargePacketLossTest {
 
     long start = stage.world.nanoTime();
     while (!stage.await(client.write(DATABASE, largeLine)).succeeded()) {
-      assertThat(Duration.ofNanos(stage.world.nanoTime() - start)).isLessThan(Duration.ofSeconds(12));
+      assertThat(Duration.ofNanos(stage.world.nanoTime() - start))
+          .isLessThan(Duration.ofSeconds(12));
     }
     stage.world.runFor(Duration.ofSeconds(60));
 
@@ -81,7 +82,8 @@ final class LargePacketLossTest {
       stage.world.runFor(Duration.ofSeconds(2));
       assertThat(stage.state().nodes())
           .filteredOn(node -> !node.identity().host().equals(host))
-          .noneMatch(node -> stage.state().leases().findLive(node.lease()) == null && node.role() == Role.STORAGE);
+          .noneMatch(node ->
+              stage.state().leases().findLive(node.lease()) == null && node.role() == Role.STORAGE);
     }
   }
 
@@ -89,7 +91,8 @@ final class LargePacketLossTest {
     List<Machine> jammed = stage.cluster.onHost(host);
     for (Machine other : stage.cluster.machines()) {
       if (!jammed.contains(other)) {
-        jammed.forEach(one -> stage.world.links().loseLargerThan(LARGEST_MESSAGE, one.address(), other.address()));
+        jammed.forEach(one ->
+            stage.world.links().loseLargerThan(LARGEST_MESSAGE, one.address(), other.address()));
       }
     }
   }

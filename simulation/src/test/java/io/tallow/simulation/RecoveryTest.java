@@ -1,9 +1,9 @@
 package io.tallow.simulation;
 
-import io.tallow.wire.CoordinatorRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
@@ -93,8 +93,8 @@ final class RecoveryTest {
     stage.stopLoad();
     stage.cluster.machines().forEach(Machine::kill);
     var log =
-        stage.cluster.holdStorageCalls(
-            (caller, request) -> caller.equals(slow) && request instanceof CoordinatorRequest.RollSegment);
+        stage.cluster.holdStorageCalls((caller, request) ->
+            caller.equals(slow) && request instanceof CoordinatorRequest.RollSegment);
 
     stage.cluster.machines().stream()
         .filter(machine -> !stage.cluster.hostOf(machine).equals("host-7"))

@@ -1,8 +1,8 @@
 package io.tallow.simulation;
 
-import io.tallow.coordinator.state.Lease;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.state.Lease;
 import io.tallow.wire.Address;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;

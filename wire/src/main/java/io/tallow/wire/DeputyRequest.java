@@ -1,9 +1,9 @@
 package io.tallow.wire;
 
-import java.time.Duration;
 import io.tallow.model.Column;
 import io.tallow.model.version.Since;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

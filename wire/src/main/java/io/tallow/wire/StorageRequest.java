@@ -1,6 +1,5 @@
 package io.tallow.wire;
 
-import java.util.Objects;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.TableSchema;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 

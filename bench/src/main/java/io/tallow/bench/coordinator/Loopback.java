@@ -69,7 +69,8 @@ record Loopback(
 
   /** It has connections of its own, and sends nothing while its node has no power. */
   Network networkOf(NodeIdentity node, NettyLoop loop) {
-    Network outgoing = transport.network(loop, new Address(node.address().host(), 0)).fromOwnAddress();
+    Network outgoing =
+        transport.network(loop, new Address(node.address().host(), 0)).fromOwnAddress();
     return new Network() {
       @Override
       public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {

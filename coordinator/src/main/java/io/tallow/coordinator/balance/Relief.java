@@ -89,7 +89,9 @@ public final class Relief {
           || (liveness.seemsLinkFull() && !context.stalledOpenings().isStalled(region))
           || fitness.isBehind(owner.node().name())) {
         last = new Opening(region.epoch(), now, deadline);
-      } else if (now - last.since() > deadline && tries++ < MOST_TRIES_A_ROUND && move(region, MoveRegion::unopened)) {
+      } else if (now - last.since() > deadline
+          && tries++ < MOST_TRIES_A_ROUND
+          && move(region, MoveRegion::unopened)) {
         last = new Opening(region.epoch(), now, 2 * deadline);
       }
       stillOpening.put(region.id(), last);

@@ -5,7 +5,6 @@ import io.tallow.coordinator.state.Lease;
 import io.tallow.wire.Role;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -65,8 +64,7 @@ final class Blackout {
       survivorsBelow = returned == null ? state.nextId() : survivorsBelow;
       returned = new HashSet<>();
       returnedAt = health.now;
-    } else if (health.now - returnedAt > BLACKOUT_QUIET
-        || returnedAreAllServing(canServe)) {
+    } else if (health.now - returnedAt > BLACKOUT_QUIET || returnedAreAllServing(canServe)) {
       returned = null;
     }
     mostServe = returned != null && doMostServe(returned, canServe);

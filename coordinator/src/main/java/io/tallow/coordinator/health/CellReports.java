@@ -67,7 +67,8 @@ final class CellReports {
       cells.add(new Cell(cells.size()));
     }
     keptUntil.values().removeIf(until -> until < health.now);
-    fewAreLate = cells.stream().filter(Cell::isLate).count() <= FEW_CELLS && !health.seemsLinkFull();
+    fewAreLate =
+        cells.stream().filter(Cell::isLate).count() <= FEW_CELLS && !health.seemsLinkFull();
     cells.forEach(Cell::review);
   }
 
@@ -93,8 +94,8 @@ final class CellReports {
   /** Has the leader probe a node for some time, unless it has its hands full of such nodes. */
   void keep(@Nullable NodeWatch node) {
     if (node != null
- && !health.seemsLinkFull()
- && (keptUntil.size() < MOST_KEPT || keptUntil.containsKey(node))) {
+        && !health.seemsLinkFull()
+        && (keptUntil.size() < MOST_KEPT || keptUntil.containsKey(node))) {
       keptUntil.put(node, health.now + KEEP);
       prober.takeBack(node);
     }
@@ -315,7 +316,9 @@ final class CellReports {
      */
     boolean mayDelegate(NodeWatch node) {
       boolean isCleared =
-          !keptUntil.containsKey(node) && !node.isTakenBack && health.now - node.dueAt < health.inquiry / 2;
+          !keptUntil.containsKey(node)
+              && !node.isTakenBack
+              && health.now - node.dueAt < health.inquiry / 2;
       return !isWithheld(node) && (isCleared || health.seemsLinkFull());
     }
 

@@ -44,7 +44,9 @@ public final class OpenConnections {
       nodes.get().forEach(node -> waiting.add(node.identity().address()));
     }
     int periodsLeft = PERIODS_A_ROUND - periods++ % PERIODS_A_ROUND;
-    for (int count = Math.min(MOST_A_PERIOD, Math.ceilDiv(waiting.size(), periodsLeft)); count > 0; count--) {
+    for (int count = Math.min(MOST_A_PERIOD, Math.ceilDiv(waiting.size(), periodsLeft));
+        count > 0;
+        count--) {
       environment.network().connect(waiting.remove());
     }
     start();

@@ -46,6 +46,7 @@ final class OwnLink {
   }
 
   boolean seemsFull(long now) {
-    return now - expectedAt < MEMORY || (lateAt.size() > FEW_HOSTS && now - lateAt.firstEntry().getValue() < MEMORY);
+    return now - expectedAt < MEMORY
+        || (lateAt.size() > FEW_HOSTS && now - lateAt.firstEntry().getValue() < MEMORY);
   }
 }

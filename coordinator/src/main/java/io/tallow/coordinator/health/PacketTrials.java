@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the hosts that are <em>jammed</em>: they answer probes and pings, but lose full packets, as
  * behind a port with too small an MTU. No relay helps such a host, and it cannot flush for a move.
  *
- * <p>When a node misses a peer that answers the leader, a <em>trial</em> sends large packets to that
- * peer's host and back. The host is jammed after two trials in a row have timed out while it
+ * <p>When a node misses a peer that answers the leader, a <em>trial</em> sends large packets to
+ * that peer's host and back. The host is jammed after two trials in a row have timed out while it
  * answered, if another host has passed one meanwhile. It stays so until it passes.
  */
 final class PacketTrials {

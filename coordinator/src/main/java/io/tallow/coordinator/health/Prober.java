@@ -1,6 +1,5 @@
 package io.tallow.coordinator.health;
 
-import io.tallow.model.version.Feature;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tallow.coordinator.CoordinatorConfig;
@@ -9,6 +8,7 @@ import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.time.ClusterClock;
 import io.tallow.model.ClusterTime;
+import io.tallow.model.version.Feature;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;

@@ -1,6 +1,5 @@
 package io.tallow.coordinator.health;
 
-import java.util.stream.Collectors;
 import static io.tallow.coordinator.health.Fitness.SATURATED;
 import static io.tallow.coordinator.health.Health.NEVER;
 import static io.tallow.coordinator.health.Health.SECOND;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,9 +111,10 @@ final class Review {
 
     health.commonPause = health.sharedBy(health.manyHosts(), this::lateness);
     mayTheLinkBeFull =
-        health.seemsLinkFull() || (health.isSilent(health.commonPause)
-            && health.isSilent(
-                health.sharedBy(health.manyHosts(), host -> host.lately.longest(now))));
+        health.seemsLinkFull()
+            || (health.isSilent(health.commonPause)
+                && health.isSilent(
+                    health.sharedBy(health.manyHosts(), host -> host.lately.longest(now))));
   }
 
   /** Takes whether an operator has taken a node out of use. */
@@ -256,7 +257,8 @@ final class Review {
     Finding finding = blame.of(node);
     if (node.host.isJammed && fewAreJammed) {
       // A move would wait for orders and a flush that cannot get through.
-      HealthState verdict = node.identity.role() == Role.STORAGE ? HealthState.DEAD : HealthState.SLOW;
+      HealthState verdict =
+          node.identity.role() == Role.STORAGE ? HealthState.DEAD : HealthState.SLOW;
       finding = new Finding(verdict, node.host.name + " loses large packets");
     }
     // A sync is timed on the node's loop.
@@ -316,7 +318,9 @@ final class Review {
             && disks.stream().filter(health::isBusy).count() * 3 <= disks.size();
     // Where all links lose packets, one node's rounds are over the limit by chance.
     long limit = TIMES_THE_USUAL * usualSync(Role.STORAGE);
-    return far.stream().filter(node -> standOut && syncMillis(node) > limit).collect(Collectors.toSet());
+    return far.stream()
+        .filter(node -> standOut && syncMillis(node) > limit)
+        .collect(Collectors.toSet());
   }
 
   private boolean hasSlowDisk(NodeWatch node) {

@@ -160,7 +160,8 @@ public final class Succession {
     }
     Node node = state.findNode(self);
     Finding own = liveness.finding(self);
-    boolean hasWork = wasJustFullOfWork() || liveness.health.ownLink.wasFilledByOrders(liveness.health.now);
+    boolean hasWork =
+        wasJustFullOfWork() || liveness.health.ownLink.wasFilledByOrders(liveness.health.now);
     boolean isExcused = hasWork && own.verdict() == HealthState.SLOW;
     boolean isCutOff = own.verdict() == HealthState.CUT_OFF && !liveness.seemsLinkFull();
     periodsCutOff = isCutOff ? periodsCutOff + 1 : 0;

@@ -1,13 +1,13 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.model.TallowException;
-import io.tallow.model.ErrorCode;
-import io.tallow.wire.CallFailure;
-import io.tallow.model.TableSchema;
-import io.tallow.model.Column;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Deputies;
 import io.tallow.coordinator.state.Node;
+import io.tallow.model.Column;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.DeputyRequest.Columns;
 import io.tallow.wire.DeputyRequest.Order;
 import io.tallow.wire.NodeIdentity;
@@ -70,11 +70,13 @@ final class OrderRoutes {
       lookLater();
       term.call(
           deputy.address(),
-          new Order(owner.identity().address(), orders.withColumns(none), columns, timeout.toMillis()),
+          new Order(
+              owner.identity().address(), orders.withColumns(none), columns, timeout.toMillis()),
           timeout,
           (reply, failure) -> {
             if (failure instanceof CallFailure
- || (failure instanceof TallowException refusal && refusal.code() == ErrorCode.UNKNOWN_OBJECT)) {
+                || (failure instanceof TallowException refusal
+                    && refusal.code() == ErrorCode.UNKNOWN_OBJECT)) {
               routes.remove(deputy, this);
             }
             if (errands.remove(errand)) {
@@ -142,7 +144,9 @@ final class OrderRoutes {
     for (Errand errand : List.copyOf(errands)) {
       if (!errand.deputy().equals(deputies.of(errand.owner()))) {
         errands.remove(errand);
-        errand.callback().ended(null, new CallFailure(CallFailure.Kind.LOST, errand.deputy().address()));
+        errand
+            .callback()
+            .ended(null, new CallFailure(CallFailure.Kind.LOST, errand.deputy().address()));
       }
     }
     lookLater();

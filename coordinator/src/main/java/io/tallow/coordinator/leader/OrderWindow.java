@@ -1,9 +1,9 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.wire.Request;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.wire.Address;
 import io.tallow.wire.PeerRequest;
+import io.tallow.wire.Request;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,10 +16,11 @@ import java.util.function.BooleanSupplier;
  *
  * <p>An {@link OrderPace} sees a link that queues. A link that drops what it cannot carry lets
  * small pings through at once, while thousands of connections wait ever longer between their tries.
- * So no more may be under way than has arrived in the last 0.4 s. Where the link has room that grows
- * several times over in each such period, and otherwise it stays near what the link carries.
+ * So no more may be under way than has arrived in the last 0.4 s. Where the link has room that
+ * grows several times over in each such period, and otherwise it stays near what the link carries.
  *
- * <p>Orders have arrived when their owner answers them, or a ping that followed them on their connection.
+ * <p>Orders have arrived when their owner answers them, or a ping that followed them on their
+ * connection.
  */
 final class OrderWindow {
   private static final long LEAST_BYTES = 2 << 20;
@@ -102,12 +103,7 @@ final class OrderWindow {
     if (isCrowded()) {
       // An owner keeps its answer back while regions open.
       Request<?> receipt = isBulk ? new PeerRequest.Echo("") : new PeerRequest.Ping();
-      term.soon(() ->
-          term.call(
-              to,
-              receipt,
-              PATIENCE,
-              (reply, _) -> flight.end(reply != null)));
+      term.soon(() -> term.call(to, receipt, PATIENCE, (reply, _) -> flight.end(reply != null)));
     }
     return flight;
   }

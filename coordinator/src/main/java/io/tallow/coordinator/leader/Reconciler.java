@@ -1,8 +1,5 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.coordinator.state.Node;
-import io.tallow.wire.NodeIdentity;
-import io.tallow.model.TableSchema;
 import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Fitness;
@@ -11,12 +8,15 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Leases;
+import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.Backoff;
 import io.tallow.model.Column;
+import io.tallow.model.TableSchema;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
@@ -131,7 +131,9 @@ final class Reconciler {
       Set<Long> sentWhole = new HashSet<>();
       Lease lease = committed.leases().findLive(leaseId);
       OrderRoutes.Route route =
-          lease == null || !attempt.isFirst() ? null : routes.to(committed.node(lease.node().name()));
+          lease == null || !attempt.isFirst()
+              ? null
+              : routes.to(committed.node(lease.node().name()));
       long columns = 0;
       long bytes = 0;
       while (!isSent() && regions.size() < SPECS_PER_CALL && columns < COLUMNS_PER_CALL) {
@@ -146,7 +148,9 @@ final class Reconciler {
           regions.add(region);
           columns += ofTable.size();
           bytes += SPEC_BYTES;
-          if (!hasSchema(region, attempt.known()) && sentWhole.add(region.tableId()) && (route == null || !route.has(table))) {
+          if (!hasSchema(region, attempt.known())
+              && sentWhole.add(region.tableId())
+              && (route == null || !route.has(table))) {
             bytes +=
                 ofTable.stream().mapToLong(column -> COLUMN_BYTES + column.name().length()).sum();
           }
@@ -154,7 +158,13 @@ final class Reconciler {
         regionIds.remove();
       }
       boolean hasLeft =
-          send(leaseId, regions, withClosures, attempt.delayedBy(term.nanoTime() - queuedAt), route, bytes);
+          send(
+              leaseId,
+              regions,
+              withClosures,
+              attempt.delayedBy(term.nanoTime() - queuedAt),
+              route,
+              bytes);
       withClosures = false;
       return hasLeft ? bytes : 0;
     }
@@ -269,7 +279,13 @@ final class Reconciler {
   }
 
   /** Gives false if nothing was left to send. */
-  private boolean send(long leaseId, List<Region> regions, boolean withClosures, Attempt attempt, OrderRoutes.@Nullable Route route, long bytes) {
+  private boolean send(
+      long leaseId,
+      List<Region> regions,
+      boolean withClosures,
+      Attempt attempt,
+      OrderRoutes.@Nullable Route route,
+      long bytes) {
     Known known = attempt.known();
     Lease lease = committed.leases().findLive(leaseId);
     long index = committed.index();
@@ -321,7 +337,8 @@ final class Reconciler {
                 new Attempt(
                     known.after(orders, reply),
                     attempt.since(),
-                    attempt.timeouts() + (timedOut ? 1 : 0), false);
+                    attempt.timeouts() + (timedOut ? 1 : 0),
+                    false);
             repeatLater(queuedFor ->
                 followUp(lease, orders, index, reply != null, next.delayedBy(queuedFor)));
           }

@@ -1,6 +1,5 @@
 package io.tallow.coordinator.node;
 
-import io.tallow.wire.runtime.Environment;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.state.ClusterState;
@@ -10,6 +9,7 @@ import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Request;
+import io.tallow.wire.runtime.Environment;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -69,7 +69,8 @@ final class Introductions {
       return false;
     }
     long now = environment.loop().nanoTime();
-    while (!firstRefusedAt.isEmpty() && now - firstRefusedAt.firstEntry().getValue() > MEMORY_NANOS) {
+    while (!firstRefusedAt.isEmpty()
+        && now - firstRefusedAt.firstEntry().getValue() > MEMORY_NANOS) {
       firstRefusedAt.pollFirstEntry();
     }
     return now - firstRefusedAt.computeIfAbsent(node, _ -> now) > PATIENCE_NANOS;

@@ -1,14 +1,14 @@
 package io.tallow.wire.deputy;
 
-import io.tallow.wire.CallFailure;
+import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-import io.tallow.model.Column;
-import io.tallow.wire.runtime.Network;
-import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.DeputyRequest.Columns;
 import io.tallow.wire.DeputyRequest.Order;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,8 +18,8 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Completes the leader's orders with columns that it has sent before, and takes them to their owner.
- * After a blackout most of the bytes are columns, which many owners of a cell need alike.
+ * Completes the leader's orders with columns that it has sent before, and takes them to their
+ * owner. After a blackout most of the bytes are columns, which many owners of a cell need alike.
  */
 final class ColumnCache {
   private static final Duration MEMORY = Columns.KEPT_FOR.multipliedBy(2);
@@ -52,11 +52,15 @@ final class ColumnCache {
     // Two leaders may each have filled their share.
     keepAtMost(2L * Columns.MOST_KEPT);
     return network
-        .call(order.owner(), order.outline().withColumns(byTable), Duration.ofMillis(order.timeoutMillis()))
+        .call(
+            order.owner(),
+            order.outline().withColumns(byTable),
+            Duration.ofMillis(order.timeoutMillis()))
         .exceptionally(failure -> {
           throw TallowException.unwrap(failure) instanceof CallFailure call
- ? new TallowException(ErrorCode.UNAVAILABLE, "the owner did not answer: " + call.kind())
- : TallowException.of(failure);
+              ? new TallowException(
+                  ErrorCode.UNAVAILABLE, "the owner did not answer: " + call.kind())
+              : TallowException.of(failure);
         });
   }
 

@@ -1,7 +1,5 @@
 package io.tallow.wire.netty;
 
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -16,6 +14,8 @@ import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Network.Handler;
 import io.tallow.wire.runtime.Stamp;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumMap;

@@ -1,6 +1,5 @@
 package io.tallow.wire.netty;
 
-import java.net.InetSocketAddress;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -19,6 +18,7 @@ import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Loop;
 import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -12,10 +12,14 @@ import java.util.function.Function;
 public final class CatalogReader {
   public static final CatalogReader WHOLE = new CatalogReader(CatalogPacking::addAll);
 
-  /** For the first page from one particular coordinator. The leader is asked if that takes longer. */
+  /**
+   * For the first page from one particular coordinator. The leader is asked if that takes longer.
+   */
   private static final Duration FIRST_PAGE_LIMIT = Duration.ofSeconds(2);
 
-  /** Its source has just answered, and on a full link to begin again would only add to the delay. */
+  /**
+   * Its source has just answered, and on a full link to begin again would only add to the delay.
+   */
   private static final Duration PAGE_LIMIT = Duration.ofSeconds(8);
 
   private final BiConsumer<CatalogDelta, CatalogDelta> gather;
@@ -39,7 +43,14 @@ public final class CatalogReader {
             return CompletableFuture.completedFuture(answer);
           }
           CoordinatorClient follower = coordinator.only(referral);
-          return read(request.referred(answer.index()), page -> follower.call(page, CatalogDelta.Page.FIRST.equals(page.page()) ? FIRST_PAGE_LIMIT : PAGE_LIMIT))
+          return read(
+                  request.referred(answer.index()),
+                  page ->
+                      follower.call(
+                          page,
+                          CatalogDelta.Page.FIRST.equals(page.page())
+                              ? FIRST_PAGE_LIMIT
+                              : PAGE_LIMIT))
               .exceptionallyCompose(_ -> read(request, leader));
         });
   }

@@ -125,7 +125,8 @@ public final class CoordinatorClient {
    * time limit. The request may be carried out more than once, also after a failure.
    */
   public <R> CompletableFuture<R> call(CoordinatorRequest<R> request, Duration limit) {
-    CompletableFuture<R> forwarded = deputy == null ? null : deputyCalls.call(deputy, request, limit);
+    CompletableFuture<R> forwarded =
+        deputy == null ? null : deputyCalls.call(deputy, request, limit);
     return forwarded == null ? callDirectly(request, limit) : forwarded;
   }
 

@@ -1,8 +1,8 @@
 package io.tallow.wire.node;
 
 import io.tallow.model.TallowException;
-import io.tallow.wire.CallFailure;
 import io.tallow.wire.Address;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.BeginRewrite;
@@ -133,7 +133,8 @@ final class DeputyCalls {
       call.whenComplete((answer, failure) -> {
         if (failure == null) {
           CompletableFuture.completedFuture(answer).thenApply(unwrap).whenComplete(this::end);
-        } else if (!(TallowException.unwrap(failure) instanceof CallFailure) && isLeftToTheDeputy(request)) {
+        } else if (!(TallowException.unwrap(failure) instanceof CallFailure)
+            && isLeftToTheDeputy(request)) {
           end(null, failure);
         } else {
           deputyHasFailed = true;

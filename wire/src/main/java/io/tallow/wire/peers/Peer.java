@@ -1,6 +1,5 @@
 package io.tallow.wire.peers;
 
-import java.util.function.BooleanSupplier;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +138,9 @@ final class Peer implements Destination {
     return silentTicks > 1;
   }
 
-  /** Whether it has just missed a ping or left a call unanswered, though it may answer pings now. */
+  /**
+   * Whether it has just missed a ping or left a call unanswered, though it may answer pings now.
+   */
   boolean wasJustInTrouble(long now) {
     return now - troubledAt < TROUBLE_NANOS;
   }
@@ -412,7 +414,9 @@ final class Peer implements Destination {
 
     /** The leader's orders are what fills its link, and a relay shares that link. */
     private boolean staysOnItsPath() {
-      return (request instanceof StorageRequest.ApplyRegions || request instanceof DeputyRequest.Order) && mayBeOwnLink.getAsBoolean();
+      return (request instanceof StorageRequest.ApplyRegions
+              || request instanceof DeputyRequest.Order)
+          && mayBeOwnLink.getAsBoolean();
     }
 
     private Sent sendTry(long now, Receiver<R> ofTry) {

@@ -37,8 +37,7 @@ final class Chains {
   private static final int SHORTEST_STREAK = 2;
 
   private final Arena arena;
-  private final int rowsBefore;
-  private final int knownBefore;
+  private final Before earlier;
   private final int streakForBlock;
   private int[] looseHeads = {};
   private int[] blockHeads = {};
@@ -63,15 +62,19 @@ final class Chains {
       int[] largestRows) {}
 
   /**
-   * Takes what the memtable before this one had.
+   * What the memtable before this one had.
    *
-   * @param rowsBefore its mean number of rows in a series, or 0 if there was none
-   * @param knownBefore how many of the series' numbers it has handed on
+   * @param rows its mean number of rows in a series
+   * @param bytes what those took
+   * @param knownSeries how many of the series' numbers it has handed on
    */
-  Chains(Arena arena, int rowsBefore, int knownBefore) {
-    this.rowsBefore = rowsBefore;
-    this.knownBefore = knownBefore;
-    boolean hadFewRows = rowsBefore > 0 && rowsBefore <= LooseRow.LONGEST_STREAK;
+  record Before(long rows, long bytes, int knownSeries) {
+    static final Before NOTHING = new Before(0, 0, 0);
+  }
+
+  Chains(Arena arena, Before earlier) {
+    this.earlier = earlier;
+    boolean hadFewRows = earlier.rows > 0 && earlier.rows <= LooseRow.LONGEST_STREAK;
     streakForBlock = hadFewRows ? LooseRow.LONGEST_STREAK : SHORTEST_STREAK;
     this.arena = arena;
   }
@@ -175,7 +178,7 @@ final class Chains {
       }
     }
     if (streak >= streakForBlock
-        && startsBlock(series, shape, firstRowsOf(series, streak), width, batch, row)) {
+        && startsBlock(series, shape, firstRowsOf(series, streak, width), width, batch, row)) {
       return;
     }
     boolean isLatest = previous == NONE || time > latestLooseTimes[series];
@@ -188,10 +191,11 @@ final class Chains {
     HEADS.setRelease(looseHeads, series, address);
   }
 
-  private int firstRowsOf(int series, int streak) {
-    boolean isAsBefore = series < knownBefore && blockHeads[series] == NONE;
-    return Math.max(
-        Block.FEWEST_ROWS, isAsBefore ? Math.max(streak / 2, rowsBefore / 4) : streak / 2);
+  /** Goes by bytes too, since the rows may have become much wider. */
+  private int firstRowsOf(int series, int streak, int width) {
+    boolean isAsBefore = series < earlier.knownSeries && blockHeads[series] == NONE;
+    long expected = isAsBefore ? Math.min(earlier.rows, earlier.bytes / (Long.BYTES + width)) : 0;
+    return Math.clamp(Math.max(streak / 2, expected / 4), Block.FEWEST_ROWS, Block.MOST_ROWS);
   }
 
   /** Looks for a row's time among the last rows of its series. */

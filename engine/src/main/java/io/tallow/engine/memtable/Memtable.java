@@ -42,14 +42,14 @@ public final class Memtable {
 
   /** Takes a seed that keeps writers from choosing tag sets that collide in its hash tables. */
   public Memtable(long seed, PagePool pool) {
-    this(seed, pool, 0, new SeriesDictionary(seed), 0);
+    this(seed, pool, 0, new SeriesDictionary(seed), Chains.Before.NOTHING);
   }
 
   private Memtable(
-      long seed, PagePool pool, int generation, SeriesDictionary dictionary, int rowsBefore) {
+      long seed, PagePool pool, int generation, SeriesDictionary dictionary, Chains.Before before) {
     this.pool = pool;
     arena = new Arena(pool);
-    chains = new Chains(arena, rowsBefore, dictionary.size());
+    chains = new Chains(arena, before);
     this.generation = generation;
     this.seed = seed;
     this.dictionary = dictionary;
@@ -61,12 +61,10 @@ public final class Memtable {
   public Memtable successor(long mostKeptBytes) {
     boolean seriesRecur =
         chains.seriesCount() * 2L > dictionary.size() && dictionary.heapBytes() <= mostKeptBytes;
-    return new Memtable(
-        seed,
-        pool,
-        generation + 1,
-        seriesRecur ? dictionary : new SeriesDictionary(seed),
-        (int) (rowCount / Math.max(1, chains.seriesCount())));
+    SeriesDictionary next = seriesRecur ? dictionary : new SeriesDictionary(seed);
+    int series = Math.max(1, chains.seriesCount());
+    var before = new Chains.Before(rowCount / series, arena.rowBytes() / series, next.size());
+    return new Memtable(seed, pool, generation + 1, next, before);
   }
 
   /** Frees its pages for other memtables. Neither it nor any of its views may be used again. */

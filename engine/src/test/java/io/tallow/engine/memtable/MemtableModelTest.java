@@ -204,6 +204,25 @@ class MemtableModelTest {
     assertThat(memtable.heapBytes()).isLessThan(25L * rows.size());
   }
 
+  @Test
+  void rowsThatTurnWideAreNotExpectedInTheNumbersOfNarrowOnes() {
+    List<Row> narrow = new ArrayList<>();
+    List<Row> wide = new ArrayList<>();
+    for (int i = 0; i < 100_000; i++) {
+      narrow.add(new Row(i % 1000, i / 1000, Map.of(FieldKind.DOUBLE.field(2), 1.0)));
+    }
+    for (int i = 0; i < 3000; i++) {
+      wide.add(new Row(i % 1000, i / 1000, Map.of(FieldKind.TEXT.field(3), "x".repeat(300))));
+    }
+    memtable.apply(RandomRows.encode(narrow));
+    memtable = memtable.successor(Long.MAX_VALUE);
+    byte[] batch = RandomRows.encode(wide);
+
+    memtable.apply(batch);
+
+    assertThat(memtable.heapBytes()).isLessThan(3L * batch.length);
+  }
+
   private static Set<Integer> seriesOf(SeriesSource cursor) {
     Set<Integer> all = new HashSet<>();
     while (cursor.next()) {

@@ -75,7 +75,8 @@ final class EarlierReleases {
 
   private void requireGatewayOfLastRelease() {
     if (state.nodes(Role.GATEWAY).stream()
-        .noneMatch(gateway -> answers.get(gateway.identity().bootId()) == Answer.RECENT)) {
+        .map(Node::identity)
+        .noneMatch(gateway -> isInProcess(gateway) || answers.get(gateway.bootId()) == Answer.RECENT)) {
       throw new TallowException(
           ErrorCode.UNAVAILABLE, "a gateway of an earlier release must first join the cluster");
     }
@@ -106,10 +107,13 @@ final class EarlierReleases {
     }
   }
 
-  /** The nodes of a one-process server all run the leader's own release. */
   private static boolean mayBeTooOld(NodeIdentity node, VersionRange versions) {
-    return ReleaseQuestion.isNeededFor(versions)
-        && !node.address().host().equals(Transport.IN_PROCESS);
+    return ReleaseQuestion.isNeededFor(versions) && !isInProcess(node);
+  }
+
+  /** The nodes of a one-process server all run the leader's own release, and are never asked. */
+  private static boolean isInProcess(NodeIdentity node) {
+    return node.address().host().equals(Transport.IN_PROCESS);
   }
 
   private void ask(NodeIdentity node) {

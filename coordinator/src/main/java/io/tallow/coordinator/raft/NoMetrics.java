@@ -15,7 +15,7 @@ import org.apache.ratis.util.TimeDuration;
 
 /**
  * Discards Ratis's own metrics, which Tallow does not publish. Ratis finds it as a service. Its
- * default starts JMX with every voter, and keeps a histogram of each step of each entry.
+ * default registers each with JMX, and keeps a histogram of each step of each entry.
  */
 public final class NoMetrics extends MetricRegistries {
   private static final Timekeeper NO_TIMER = () -> () -> 0;

@@ -76,7 +76,8 @@ final class EarlierReleases {
   private void requireGatewayOfLastRelease() {
     if (state.nodes(Role.GATEWAY).stream()
         .map(Node::identity)
-        .noneMatch(gateway -> isInProcess(gateway) || answers.get(gateway.bootId()) == Answer.RECENT)) {
+        .noneMatch(
+            gateway -> isInProcess(gateway) || answers.get(gateway.bootId()) == Answer.RECENT)) {
       throw new TallowException(
           ErrorCode.UNAVAILABLE, "a gateway of an earlier release must first join the cluster");
     }

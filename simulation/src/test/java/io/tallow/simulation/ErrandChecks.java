@@ -12,6 +12,7 @@ import io.tallow.wire.DeputyRequest.Share;
 import io.tallow.wire.GatheredAnswers;
 import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.node.Gathering;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -83,7 +84,8 @@ final class ErrandChecks {
         violations.check(
             Invariant.DEPUTIES_ONLY_PASS_ON,
             answer.code() != null
-                || answer.to(check).unchanged().stream().noneMatch(outdated.get(request)::contains),
+                || Gathering.read(check, answer).unchanged().stream()
+                    .noneMatch(outdated.get(request)::contains),
             () -> node + " gave an answer from before " + check);
       }
       default -> {}

@@ -8,7 +8,6 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.Since;
 import io.tallow.model.version.VersionRange;
-import io.tallow.wire.peers.ReleaseQuestion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -274,14 +273,6 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
 
     public FetchCatalog referred(long index) {
       return new FetchCatalog(sinceIndex, linearizable, 0, page, versions, false, index);
-    }
-
-    /** Whether it may be a gateway of 0.5.0 that has no catalog yet. Only the leader can judge. */
-    public boolean mayStartTooOldGateway() {
-      return sinceIndex == 0
-          && referredAt == 0
-          && versions != null
-          && ReleaseQuestion.isNeededFor(versions);
     }
 
     /** Refuses an asker that could not read the answer, and would pass that on as a final error. */

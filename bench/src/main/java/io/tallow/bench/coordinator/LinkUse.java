@@ -2,9 +2,14 @@ package io.tallow.bench.coordinator;
 
 import io.tallow.client.Programs;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,6 +21,7 @@ record LinkUse(long atNanos, Map<String, Counts> connections) {
   /** Those of IPv4 and of TCP with timestamps. */
   private static final int HEADER_BYTES = 52;
 
+  private static final Pattern INODE = Pattern.compile(" ino:(\\d+)");
   private static final Pattern COUNT =
       Pattern.compile(" (?:segs_(?:in|out)|(bytes)_(?:sent|received)):(\\d+)");
 
@@ -26,13 +32,32 @@ record LinkUse(long atNanos, Map<String, Counts> connections) {
   record Rate(long packets, double megabits) {}
 
   static LinkUse of(long pid) throws IOException {
-    String sockets = Programs.run(List.of("ss", "-HOntip", "state", "established"));
-    return parse(System.nanoTime(), sockets, pid);
+    // To name the processes itself, ss would go through the open files of the whole machine.
+    String sockets = Programs.run(List.of("ss", "-HOntie", "state", "established"));
+    return parse(System.nanoTime(), sockets, openFilesOf(pid));
   }
 
-  static LinkUse parse(long atNanos, String sockets, long pid) {
+  private static Set<String> openFilesOf(long pid) throws IOException {
+    Set<String> names = new HashSet<>();
+    try (var descriptors = Files.newDirectoryStream(Path.of("/proc/" + pid + "/fd"))) {
+      for (Path descriptor : descriptors) {
+        try {
+          names.add(Files.readSymbolicLink(descriptor).toString());
+        } catch (NoSuchFileException _) {
+          // It has been closed meanwhile.
+        }
+      }
+    }
+    return names;
+  }
+
+  static LinkUse parse(long atNanos, String sockets, Set<String> openFiles) {
     Map<String, Counts> connections = new HashMap<>();
-    for (String line : sockets.lines().filter(l -> l.contains(",pid=" + pid + ",")).toList()) {
+    for (String line : sockets.lines().toList()) {
+      Matcher inode = INODE.matcher(line);
+      if (!inode.find() || !openFiles.contains("socket:[" + inode.group(1) + "]")) {
+        continue;
+      }
       long packets = 0;
       long bytes = 0;
       for (Matcher count = COUNT.matcher(line); count.find(); ) {
@@ -42,8 +67,7 @@ record LinkUse(long atNanos, Map<String, Counts> connections) {
           bytes += Long.parseLong(count.group(2));
         }
       }
-      String[] columns = line.split(" +", 5);
-      connections.put(columns[2] + " " + columns[3], new Counts(packets, bytes));
+      connections.put(inode.group(1), new Counts(packets, bytes));
     }
     return new LinkUse(atNanos, connections);
   }

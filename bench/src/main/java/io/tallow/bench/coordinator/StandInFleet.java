@@ -25,8 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Many hosts of stand-ins: gateways in this process, and the other nodes in {@link Shard}s. */
 final class StandInFleet implements AutoCloseable {
-  /** A node's port, a connection to and from each coordinator, and some for bulk. */
-  private static final int FILES_A_NODE = 10;
+  /**
+   * A node's port, a connection to and from each coordinator, and both ends of those with deputies.
+   */
+  private static final int FILES_A_NODE = 20;
 
   private static final int FILES_A_PROCESS = 300;
 

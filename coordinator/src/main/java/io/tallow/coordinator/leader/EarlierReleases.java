@@ -66,7 +66,7 @@ final class EarlierReleases {
     switch (request) {
       case CoordinatorRequest.Register r -> refuseUntilAnswered(r.node(), r.versions());
       case CoordinatorRequest.AcquireLease r -> refuseUntilAnswered(r.node(), r.versions());
-      case CoordinatorRequest.FetchCatalog r when r.mayStartTooOldGateway() ->
+      case CoordinatorRequest.FetchCatalog r when ReleaseQuestion.mayStartTooOldGateway(r) ->
           requireGatewayOfLastRelease();
       case AdminRequest.RaiseVersion r when r.to() > state.version() -> requireNoneRefused();
       default -> {}

@@ -27,7 +27,6 @@ import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.Codec;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
-import io.tallow.wire.GatheredAnswers;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
@@ -35,8 +34,10 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.node.Gathering;
 import io.tallow.wire.node.Presence;
 import io.tallow.wire.node.SyncTimer;
+import io.tallow.wire.peers.ReleaseQuestion;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import java.io.IOException;
@@ -363,7 +364,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
       return presence.identify();
     }
     if (request instanceof CoordinatorRequest.Gathered gathered) {
-      return GatheredAnswers.of(gathered, this::handle);
+      return Gathering.answerAll(gathered, this::handle);
     }
     if (request instanceof CoordinatorRequest.FetchDuties fetch
         && CatalogStamp.BEYOND_ALL.equals(fetch.stamp())) {
@@ -394,7 +395,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     CatalogHistory history = committed.history();
     // Only the leader knows whether a follower is current enough for a gateway to start from.
     return !fetch.linearizable()
-        && !fetch.mayStartTooOldGateway()
+        && !ReleaseQuestion.mayStartTooOldGateway(fetch)
         && fetch.sinceIndex() < history.latest()
         && fetch.referredAt() <= committed.cluster().index()
         && (history.reaches(fetch.sinceIndex()) || followed == null || fetch.referredAt() > 0)

@@ -79,7 +79,7 @@ final class DeputyCalls {
     boolean unhurried = isUnhurried(request);
     if (unhurried || request instanceof CheckVersions) {
       return new Call<>(deputy, request, limit, limit.dividedBy(2))
-          .start(new Forward(request, unhurried), answer -> answer.to(request));
+          .start(new Forward(request, unhurried), answer -> Gathering.read(request, answer));
     }
     return null;
   }

@@ -3,6 +3,7 @@ package io.tallow.wire.peers;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.VersionRange;
+import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Request;
 import io.tallow.wire.SnapshotOrder;
@@ -33,6 +34,15 @@ public final class ReleaseQuestion {
   /** Whether a node with these versions may be of 0.5.0. */
   public static boolean isNeededFor(VersionRange versions) {
     return versions.newest() == 5;
+  }
+
+  /** Whether the asker may be a gateway of 0.5.0 with no catalog yet. Only the leader can judge. */
+  public static boolean mayStartTooOldGateway(FetchCatalog fetch) {
+    VersionRange versions = fetch.versions();
+    return fetch.sinceIndex() == 0
+        && fetch.referredAt() == 0
+        && versions != null
+        && isNeededFor(versions);
   }
 
   public static Answer answerOf(@Nullable Throwable failure) {

@@ -17,11 +17,11 @@ import io.tallow.wire.CoordinatorRequest.TrimLog;
 import io.tallow.wire.CoordinatorRequest.Versions;
 import io.tallow.wire.DeputyRequest;
 import io.tallow.wire.Done;
-import io.tallow.wire.GatheredAnswers;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.node.CatalogReader;
 import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.node.Gathering;
 import io.tallow.wire.node.Presence;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.simulated.Machine;
@@ -57,7 +57,7 @@ class DeputyTest {
           leadersCalls.add(request);
           CompletableFuture<?> reply =
               request instanceof Gathered gathered
-                  ? GatheredAnswers.of(gathered, this::lead)
+                  ? Gathering.answerAll(gathered, this::lead)
                   : lead(request);
           return leaders.loop().sleep(leadersDelay).thenCompose(_ -> reply);
         });

@@ -1,6 +1,6 @@
 # A backup is one checkpoint
 
-This supersedes [backups that catch up](backups-that-catch-up.md) from cluster version 6 on. It is the first of four steps towards a continuous archive; [the others](#what-remains) are not built.
+This supersedes [backups that catch up](backups-that-catch-up.md) from cluster version 6 on. It is the first of four steps towards a continuous archive. [The second](a-continuous-archive.md) has since made pins go by stamps.
 
 ## The problem
 
@@ -57,16 +57,9 @@ One process with 3 GB, 2,000 tables of one region and 20 rows each, and a mock o
 
 ## What remains
 
-**Of this step:**
-
 - Small objects are not packed, so a small region costs two requests each way and its table one more. A node makes 16 requests to one folder at a time.
-- The leader sends a request for each region, with its schema, and holds the list of all objects in memory. An archive must leave that to a follower.
+- The leader sends a request for each region, with its schema, and holds the list of all objects in memory.
 - Rebuilds and copies do not draw on the `BackgroundBudget`. What a backup adds to the p99 at the reference load is not measured, and neither are 5,000 tables on a quiet machine.
 - A pin covers a whole disk node, and all databases on it.
 - A backup waits while a table of it is refused, or lacks rows, after an accepted loss.
 - When version 5 goes, delete `Backup.Copy`, `Backup.WriteSchemas`, `BackupCut`, `BackupCuts`, `BackupContents`, `RowsForBackups`, `BackupHold`, `OwedRows`, `RegionRequest.Export`, and the hints `passesOverFrom`, `unreadFrom` and `passedOverAt`. Stored procedures at those steps must then begin again as checkpoints.
-
-**Continuous rounds, with `restore --at` and `--before`.** Rounds must store the logs as they are, with their stamps, and the Raft entries with their times. `SharedLog` needs a read of whole entries. `CheckpointedRegion` then reads logs and objects from the bucket in a restore; `RegionCheckpoint` already says all that it needs.
-That format needs packed files under names that are never reused, a history for each cluster with its claim, and pruning by floors. Pins must follow stamps there, since they never end.
-
-**`restore --attach` and `hand-over`** need remote objects in the manifest. **`local_for`** comes last, after an outside test of the others.

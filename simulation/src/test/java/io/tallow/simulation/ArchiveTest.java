@@ -311,6 +311,18 @@ final class ArchiveTest extends SqlStage {
   }
 
   @Test
+  void logRecordsOutliveTheirRoundUntilTheyAreFlushed() {
+    var slow = new SqlStage(new Stage(1, Duration.ofHours(1))) {};
+    slow.run(tableWithTtl("none"), days(1, 10));
+    var its = StageArchive.start(slow.stage, root, MINUTE);
+    long first = its.report().fromMillis();
+    slow.stage.world.runFor(Duration.ofMinutes(3));
+    assertThat(its.report().fromMillis()).isGreaterThan(first);
+    its.restore("copy", DATABASE, null, null);
+    assertThat(slow.count("copy.t")).isEqualTo(10);
+  }
+
+  @Test
   void theFloorWaitsForARunningRestore() {
     begin(MINUTE);
     Wish moment = archive.moment();
@@ -337,6 +349,7 @@ final class ArchiveTest extends SqlStage {
   void aClockThatLeapsAheadPrunesNothing() {
     begin(Duration.ofMinutes(10));
     long from = archive.report().fromMillis();
+    stage.world.runFor(Duration.ofMinutes(4));
     stage.cluster.machines().forEach(machine -> machine.shiftWallClock(Duration.ofDays(365)));
     stage.world.runFor(Duration.ofMinutes(6));
     assertThat(archive.report().fromMillis()).isEqualTo(from);

@@ -13,6 +13,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's view of the cluster, for monitoring. */
 final class ClusterMetrics {
@@ -91,25 +92,27 @@ final class ClusterMetrics {
             (now - oldest) / 1000.0));
     metrics.addAll(failovers(reporter.failovers()));
     metrics.addAll(backups(workspace.ledger().results()));
-    Reports.Archive archive = report.archive();
-    if (archive != null) {
-      metrics.add(
-          Metric.of(
-              "tallow_archive_lag_seconds",
-              "Age of the latest checkpoint that the archive can restore",
-              archive.lagMillis() / 1000.0));
-      metrics.add(
-          Metric.of(
-              "tallow_archive_other_claims",
-              "Other histories that claim the archive, and so stop its pruning",
-              archive.otherClaims().size()));
-      metrics.add(
-          Metric.of(
-              "tallow_archive_failing",
-              "1 if the latest round or pruning failed",
-              archive.error() == null ? 0 : 1));
-    }
+    metrics.addAll(archive(report.archive()));
     return metrics;
+  }
+
+  /** All are 0 while no archive runs. */
+  private static List<Metric> archive(Reports.@Nullable Archive archive) {
+    return List.of(
+        Metric.of(
+            "tallow_archive_running", "1 while the cluster is archived", archive == null ? 0 : 1),
+        Metric.of(
+            "tallow_archive_lag_seconds",
+            "Age of the latest checkpoint that the archive can restore",
+            archive == null ? 0 : archive.lagMillis() / 1000.0),
+        Metric.of(
+            "tallow_archive_other_claims",
+            "Other histories that claim the archive, and so stop its pruning",
+            archive == null ? 0 : archive.otherClaims().size()),
+        Metric.of(
+            "tallow_archive_failing",
+            "1 if the latest round or pruning failed",
+            archive == null || archive.error() == null ? 0 : 1));
   }
 
   private static List<Metric> backups(Collection<Result> results) {

@@ -69,7 +69,7 @@ final class DeputyCalls {
     if (coordinator.nanosSinceProbe() > CURRENT_NANOS) {
       return isLeftToTheDeputy(request)
           ? new Call<>(deputy, request, limit, limit)
-              .start(new Forward(request, true), answer -> answer.to(request))
+              .start(new Forward(request, true), answer -> Gathering.read(request, answer))
           : null;
     }
     if (request instanceof FetchCatalog fetch && isPoll(fetch)) {

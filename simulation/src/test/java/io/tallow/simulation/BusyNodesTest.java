@@ -1,5 +1,8 @@
 package io.tallow.simulation;
 
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.Request;
+import io.tallow.wire.Briefing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
@@ -55,6 +58,37 @@ final class BusyNodesTest {
 
   @Test
   void aNodeThatOpensRegionsSlowlyGetsItsOwnBackOneAtATime() {
+    stage.cluster.rewriteStorageRequests(BusyNodesTest::withoutOrigins);
+
+    assertThat(mostOpeningAsASlowNodeReturns()).isEqualTo(1);
+    assertThat(stage.cluster.takeovers()).isZero();
+  }
+
+  @Test
+  void aSlowNodeThatOpensItsRegionsBeforehandGetsSeveralAtOnce() {
+    assertThat(mostOpeningAsASlowNodeReturns()).isGreaterThan(1);
+  }
+
+  /** The target of a move can then open its region only after the release. */
+  private static Request<?> withoutOrigins(Request<?> request) {
+    return request instanceof StorageRequest.Brief brief
+        ? new StorageRequest.Brief(
+            brief.briefings().stream().map(BusyNodesTest::withoutOrigin).toList(), brief.urgent())
+        : request;
+  }
+
+  private static Briefing withoutOrigin(Briefing briefing) {
+    Briefing.Hot hot = briefing.hot();
+    return new Briefing(
+        briefing.regionId(),
+        briefing.flushed(),
+        hot == null
+            ? null
+            : new Briefing.Hot(hot.placement(), hot.fields(), hot.parts(), hot.log(), null),
+        briefing.rows());
+  }
+
+  private int mostOpeningAsASlowNodeReturns() {
     stage.await(stage.change(Stage.createTable("many", 40)));
     stage.stopLoad();
     String name = stage.ownerName(stage.region());
@@ -73,8 +107,7 @@ final class BusyNodesTest {
           owner.coolDown();
           return stage.regionsOn(name) == before;
         });
-
-    assertThat(mostAtOnce[0]).isEqualTo(1);
+    return mostAtOnce[0];
   }
 
   @Test

@@ -1,12 +1,12 @@
 package io.tallow.simulation;
 
-import io.tallow.wire.StorageRequest;
-import io.tallow.wire.Request;
-import io.tallow.wire.Briefing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
+import io.tallow.wire.Briefing;
+import io.tallow.wire.Request;
 import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;

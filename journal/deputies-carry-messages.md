@@ -38,7 +38,12 @@ A patched build switched one saving off at a time, in a single run on a busy mac
 The calm figure of 11.1 was taken while the balancer still moved regions. Counted by message, the two kinds of editions for whole duties took the gathered calls from 6.3 to 2.9 Mbit/s. What placements gain by themselves is lost in the noise of this table.
 The leader's loop gained little: it was 29 to 32% busy with changes, whether or not marks were spread. Its profile is flat, with a fifth in procedures' steps.
 
-A starved run, with deputies late all the time, reached 13,900 packets a second. It had no storm behind 200 Mbit/s and 75,000 packets a second, although the stand-ins' own 32,000 packets were wrongly counted against that limit too.
+With the later allowance for direct calls, and [tenants in few cells](tenants-in-few-cells.md), one run had 2,650 and 10.2 in calm, and 5,820 and 21.8 with changes.
+Its failovers took 1.2 s for a host, 4.2 s for a tenth of them and 3.0 s for the leader's, where an earlier run had 0.7, 1.4 and 1.2. The machine's load rose meanwhile, and we did not find out whether that explains it.
+
+Twice, at a load average over 100, the stand-ins ran out of open files, and the leader had 24,000 and 33,000 packets a second. The second of those runs had five false failovers. We suspect that late deputies were replaced again and again, and that each left its connections open.
+
+Another starved run, with deputies late all the time, reached 13,900 packets a second. It had no storm behind 200 Mbit/s and 75,000 packets a second, although the stand-ins' own 32,000 packets were wrongly counted against that limit too.
 
 ## Spreading
 
@@ -56,7 +61,7 @@ The simulator gave these medians in ms, for 60 hosts in three cells and three se
 | Idle hosts | 9 to 11 | 12 to 13 | 14 to 15 |
 | Busy hosts | 32 to 37 | 45 to 52 | 48 to 60 |
 
-So the detour explains half as much again, and not the whole factor. The leader now calls owners itself, up to 16,000 calls a second divided by the number of cells, and spreads only the rest. At 1,000 hosts that allows about 380 calls a second, which the first table lacks. Real hosts have not run this.
+So the detour explains half as much again, and not the whole factor. The leader now calls owners itself, up to 16,000 calls a second divided by the number of cells, and spreads only the rest. At 1,000 hosts that allows about 380 calls a second, which the table of gains lacks. Real hosts have not run this.
 
 ## Version checks
 

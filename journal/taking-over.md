@@ -91,7 +91,7 @@ Five hosts restarted 12 s apart on three cores, which were 47% busy, were blind 
 A restart cost the nodes at least 15.6 core-seconds, of which the compilers took 5.7. Heirs had 2% of the time, and at the fifth kill hardly any region was open on one.
 
 In the simulator, open heirs may cost calm on very busy cores. Of 23 blackouts between seeds 20007 and 20205, two did not stay calm, and none with heirs kept closed. Two others failed with one region a turn, so the quicker filling is not the cause.
-So few runs prove nothing. The likeliest cause is that an heir applies each briefing's batches at once, outside the budget for background work.
+So few runs prove nothing. An heir applies each briefing's batches at once, outside the budget for background work, so we tried that only on idle cores. Seed 20007 of `PeakTest`'s hardest runs then passed, and 20210 failed. It was not kept, and **the cause is not known**.
 
 ## Small pages
 

@@ -47,5 +47,6 @@ Some 23 nodes could not serve yet, and 731 regions had to move back. The short w
 
 ## Still slow
 
-A restart of all coordinators takes 11.5 to 13 s behind this link, of which about 7 pass before there is a leader. It took 16 s in one earlier run without the limit, before nodes left the asking to their deputies.
-The new leader still takes most nodes back in its first seconds, and pays a handshake for each.
+A restart of all coordinators took 11.5 to 13 s behind this link, of which about 7 passed before there was a leader. It took 16 s in one earlier run without the limit, before nodes left the asking to their deputies.
+The new leader took most nodes back for being 75 ms late, and paid a handshake for each. With 1.25 s allowed in its first 10 s, the restart took 11.0 s in one run, and 10,600 packets a second in place of 22,400.
+That run's blackout also took 41.5 s, without a storm. The target for the restart is 8 s, and is missed.

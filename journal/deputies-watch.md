@@ -29,6 +29,7 @@ Gateways stay with the leader, since their advice is their own and their health 
 |---|---|---|
 | Watch and fewer keep-alives, with gateways asked four times a second | 13,500; 41 | 34,400; 106 |
 | With gathering, feeding and spreading too, and gateways asked once a second | 3,400; 14 | 6,200; 27 |
+| With less sent for unchanged duties too | 2,900; 11 | 6,000; 22 |
 
 In the first row a silent host's regions were reassigned in 0.71 s, a tenth of the hosts' in 1.66 s, and the leader's host's in 1.64 s. Watching was not measured alone.
 

@@ -74,7 +74,10 @@ final class CellReports {
 
   /** While many hosts are late a verdict waits longer, and probes would only add load. */
   private long lateAfter() {
-    return Math.clamp(health.commonPause, health.inquiry / 2, health.patience / 4);
+    // A leader that has just started would need a handshake for each node that it took back.
+    return health.ownLink.isExpectedFull(health.now)
+        ? health.patience / 4
+        : Math.clamp(health.commonPause, health.inquiry / 2, health.patience / 4);
   }
 
   /** The deputy's probe would undo its advice. */

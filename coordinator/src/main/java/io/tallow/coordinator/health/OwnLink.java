@@ -45,8 +45,12 @@ final class OwnLink {
     }
   }
 
+  boolean isExpectedFull(long now) {
+    return now - expectedAt < MEMORY;
+  }
+
   boolean seemsFull(long now) {
-    return now - expectedAt < MEMORY
+    return isExpectedFull(now)
         || (lateAt.size() > FEW_HOSTS && now - lateAt.firstEntry().getValue() < MEMORY);
   }
 }

@@ -159,9 +159,10 @@ public final class Leader {
 
   private void startParts(@Nullable Predecessor predecessor) {
     started = true;
+    // It may expect a full link, which the first probes must allow for.
+    succession.start();
     membership.start(predecessor);
     earlierReleases.start();
-    succession.start();
     reconciler.start();
     new Relief(term, workspace.context(), cures, planned).start();
     new HeirNamer(workspace, cures).start();

@@ -16,6 +16,10 @@ Later values go into a run of their own, which takes effect at once. It repeats 
 **The second reading stays,** without its exceptions. A correction of a snapshot cannot come before another correction that has read its rows, so a stream of plain increments would starve it.
 The second reading runs while it has the table's turn. The two take turns. A statement can still time out if it meets both at once: corrections of its own rows, and a subquery whose answer keeps changing.
 
+**A snapshot that has half a correction** is taken again. With owners up to 50 ms apart and a correction every 40 ms, every try could meet one, and the statement failed after 3.5 s with "no coordinator answered in time".
+That showed in two of four simulated seeds with such delays. After four different corrections the attempt now goes on without a snapshot, as it does when an owner answers too late. Its second reading has the table's turn, and so meets none.
+That leaves one failure in twelve such seeds. There the first reading's scans keep meeting regions at different corrections too (`FarOwnerTest`). Ending that needs the table's turn before the first reading, which was not built.
+
 **Owners of 0.5.0** take no snapshot. With them a statement whose readings never agree times out, and changes nothing. So does one on a busy table that reads for over 0.5 s, if the leader is of 0.5.0 too and will not wait for the check.
 We see no safe way to end it: such an owner cannot tell that a row was written again with the same values, and such a leader allows no reading after the staging.
 

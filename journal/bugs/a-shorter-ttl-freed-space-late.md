@@ -6,7 +6,7 @@
 
 **Fix.** When a region's TTL, undrop window or views change, `Compactor` looks at once, then after half a second, and then ever more seldom. On a busy machine, 48 MB came back in 0.4 to 1.8 s.
 
-The flush of a late row that held up a view's sealing still left its region to the next look, 1 to 3 s later by then. In 30 simulated seeds the rows went after 3.3 to 6.3 s, and 13 seeds took over 5 s. Such a flush is now followed by a look at once: 2.3 to 4.3 s. What is left is the leader's permission to delete, and the next try of the refused flush.
+The flush of a late row that held up a view's sealing still left its region to the next look, 1 to 3 s later by then. In 30 simulated seeds the rows went after 3.3 to 6.3 s, and 14 seeds took over 5 s. Such a flush is now followed by a look at once: 2.3 to 4.3 s. What is left is the leader's permission to delete, and the next try of the refused flush.
 
 **Cost.** About ten more looks for each region after such a change.
 

@@ -31,10 +31,13 @@ import org.jspecify.annotations.Nullable;
  * write, but lack one that was acknowledged before that write was sent.
  *
  * <p>If one region has settled a correction that another still has staged, it is taken again.
+ * Owners at uneven distances can meet each of a stream of corrections in that way, so after a few
+ * the statement does without a snapshot.
  */
 final class TableSnapshot implements RowChanges.Snapshot {
   private static final Duration LIMIT = Duration.ofSeconds(1);
   private static final int LONGEST_WAIT_MILLIS = 100;
+  private static final int MOST_HALF_CORRECTIONS = 3;
 
   private final Router router;
   private final RunningStatement statement;
@@ -64,11 +67,11 @@ final class TableSnapshot implements RowChanges.Snapshot {
       @Nullable TableSchema corrected,
       List<TableSchema> tables) {
     statement.renewPatience();
-    return take(() -> new TableSnapshot(router, statement, corrected, tables), 1);
+    return take(() -> new TableSnapshot(router, statement, corrected, tables), 1, new HashSet<>());
   }
 
   private static CompletableFuture<Optional<RowChanges.Snapshot>> take(
-      Supplier<TableSnapshot> fresh, int waitMillis) {
+      Supplier<TableSnapshot> fresh, int waitMillis, Set<Long> halvesMet) {
     TableSnapshot snapshot = fresh.get();
     return snapshot
         .statement
@@ -78,18 +81,20 @@ final class TableSnapshot implements RowChanges.Snapshot {
             snapshot.close();
           }
         })
-        .thenCompose(isTaken ->
-            isTaken && snapshot.hasHalfACorrection()
-                ? snapshot
-                    .statement
-                    .await(
-                        snapshot
-                            .router
-                            .loop()
-                            .sleep(Duration.ofMillis(waitMillis))
-                            .thenApply(_ -> fresh))
-                    .thenCompose(_ -> take(fresh, Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS)))
-                : completedFuture(Optional.<RowChanges.Snapshot>of(snapshot).filter(_ -> isTaken)));
+        .thenCompose(isTaken -> {
+          if (!isTaken || !snapshot.hasHalfACorrection()) {
+            return completedFuture(Optional.<RowChanges.Snapshot>of(snapshot).filter(_ -> isTaken));
+          }
+          snapshot.staged.stream().filter(snapshot.settled::contains).forEach(halvesMet::add);
+          if (halvesMet.size() > MOST_HALF_CORRECTIONS) {
+            return completedFuture(Optional.empty());
+          }
+          return snapshot
+              .statement
+              .await(snapshot.router.loop().sleep(Duration.ofMillis(waitMillis)).thenApply(_ -> fresh))
+              .thenCompose(
+                  _ -> take(fresh, Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS), halvesMet));
+        });
   }
 
   private boolean hasHalfACorrection() {

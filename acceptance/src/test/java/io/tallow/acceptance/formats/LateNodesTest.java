@@ -96,7 +96,9 @@ class LateNodesTest {
         "--dir=" + folder.resolve("nodes/" + last),
         "--port=" + (port + 7));
     awaitRefusalOf(last);
-    // By then it has caught up.
+    // Until it has heard both peers it takes no entry, and the changes below need it to.
+    var page = new TallowClient(URI.create("http://127.0.0.1:" + (port + 7)));
+    Pause.until("it follows the leader", LIMIT, () -> page.get("/ready").succeeded());
     Pause.sleep(Duration.ofSeconds(3));
 
     for (int election = 0; election < 2; election++) {

@@ -91,7 +91,8 @@ final class TableSnapshot implements RowChanges.Snapshot {
           }
           return snapshot
               .statement
-              .await(snapshot.router.loop().sleep(Duration.ofMillis(waitMillis)).thenApply(_ -> fresh))
+              .await(
+                  snapshot.router.loop().sleep(Duration.ofMillis(waitMillis)).thenApply(_ -> fresh))
               .thenCompose(
                   _ -> take(fresh, Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS), halvesMet));
         });

@@ -56,6 +56,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [What the tests of a second failure catch](second-failures-under-test.md)
 - [Dividing a cell without moving its copies](dividing-a-cell.md)
 - [Accepting a loss: fence first, and refuse what cannot be proved](accepting-a-loss.md)
+- [A continuous archive](a-continuous-archive.md)
 
 ## Failover and health
 
@@ -73,6 +74,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Resending across a split](resending-across-a-split.md)
 - [Heirs that fit, and killed hosts](heirs-that-fit.md)
 - [Coordinators carry no rows](coordinators-carry-no-rows.md)
+- [Taking over: primers and open heirs](taking-over.md)
 
 ## Overload and recovery
 
@@ -95,6 +97,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [Small pages for a cluster's nodes](small-pages.md)
 - [The luck in simulated peak runs](the-luck-in-peak-runs.md)
 - [One budget for background work](one-budget-for-background-work.md)
+- [Pacing one tenant's heavy queries](pacing-heavy-queries.md)
+- [The cost of a restart](the-cost-of-a-restart.md)
 
 ## The request path
 
@@ -147,6 +151,9 @@ The stories of single bugs are in [bugs/](bugs).
 - [Years of history, and what rollups cost](years-of-history.md)
 - [Minute totals with an hour stored](minute-totals-with-an-hour-stored.md)
 - [Small scans with comparisons](small-scans-with-comparisons.md)
+- [A four-byte cell for widened floats](a-cell-for-floats.md)
+- [Blocks in the memtable, and flushes that pass digits on](blocks-in-the-memtable.md)
+- [Making totals by minute after the answer](totals-after-the-answer.md)
 
 ## SQL
 
@@ -171,6 +178,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Meaning is fixed before any rewrite](meaning-before-rewrites.md)
 - [No test of a time picks samples](no-test-of-time-picks-samples.md) ([superseded](a-short-list-of-shapes.md))
 - [Times compare by the microsecond](times-compare-by-the-microsecond.md)
+- [InfluxQL over SQL's plans](influxql-over-sql-plans.md)
 
 ## Scale
 
@@ -186,6 +194,12 @@ The stories of single bugs are in [bugs/](bugs).
 - [A hundred hosts, and a thousand](a-hundred-hosts-and-a-thousand.md)
 - [Health stays on the leader's loop](health-stays-on-the-loop.md)
 - [Storms on a thousand hosts](storms-on-a-thousand-hosts.md)
+- [A blackout behind a narrow link](a-blackout-behind-a-narrow-link.md)
+- [Deputies carry the frequent messages](deputies-carry-messages.md)
+- [Deputies watch their cells](deputies-watch.md)
+- [Quiet connections](quiet-connections.md)
+- [Sixty hosts with deputies](sixty-hosts-with-deputies.md)
+- [Tenants in few cells](tenants-in-few-cells.md)
 
 ## Tools
 

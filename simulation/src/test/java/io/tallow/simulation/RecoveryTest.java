@@ -183,7 +183,7 @@ final class RecoveryTest {
   }
 
   @Test
-  void aFailoverSendsARegionHomeIfItsNodeIsBack() {
+  void aFailoverSendsARegionHomeIfItsNodeIsBackAndWarm() {
     stage = Stage.onSevenHosts(1);
     stage.stopLoad();
     Machine home = stage.owner(stage.region());
@@ -191,7 +191,8 @@ final class RecoveryTest {
     stage.killForAWhile(home, Duration.ofSeconds(5));
     stage.world.runFor(Duration.ofSeconds(4));
     stage.cluster.dropStorageCalls((_, request) -> request instanceof StorageRequest.Brief);
-    stage.world.runFor(Duration.ofMillis(2500));
+    // A host counts as cold for 30 s after a restart.
+    stage.world.runFor(Duration.ofMillis(32_500));
     assertThat(stage.ownerName(stage.region())).isNotEqualTo(name);
 
     stage.owner(stage.region()).kill();

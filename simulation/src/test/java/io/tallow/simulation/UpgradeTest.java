@@ -172,6 +172,36 @@ final class UpgradeTest {
   }
 
   @Test
+  void aNewClusterRefusesNoFeatureThatItIsAboutToHave() {
+    var world = new World(6);
+    var consensus = new IdealConsensus(world, new Invariant.Violations(world));
+    var cluster = new SimulatedCluster(world, consensus);
+    Machine late = cluster.machines(Role.COORDINATOR).getLast();
+    cluster.machines().stream().filter(each -> !each.equals(late)).forEach(cluster::bootIfDown);
+    world.runFor(Duration.ofSeconds(2));
+    Machine gateway = cluster.machines(Role.GATEWAY).getFirst();
+
+    var required = cluster.router(gateway).require(Feature.ARCHIVE, "an archive");
+    world.runFor(Duration.ofMillis(500));
+    assertThat(required).isNotDone();
+    cluster.bootIfDown(late);
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(required).isCompleted();
+  }
+
+  @Test
+  void anUpgradedClusterRefusesAFeatureUntilItIsTurnedOn() {
+    Stage stage = foundedByThisBuildExcept("coordinator-1");
+    Machine gateway = stage.cluster.machines(Role.GATEWAY).getFirst();
+
+    var required = stage.cluster.router(gateway).require(Feature.ARCHIVE, "an archive");
+    stage.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(required.exceptionNow()).hasMessageContaining("--turn-on");
+  }
+
+  @Test
   void aNewClusterRisesEvenIfItsFirstLeaderDies() {
     var world = new World(6);
     var consensus = new IdealConsensus(world, new Invariant.Violations(world));

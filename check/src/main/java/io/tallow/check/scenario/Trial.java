@@ -53,7 +53,7 @@ record Trial(String name, Testbed.Setup setup, LoadProfile load, long seed, Scri
       try {
         assessment = play(testbed, injector, recorder, progress);
       } catch (IOException failure) {
-        recorder.report(Promise.SCENARIO, "the run could not go on: " + failure.getMessage());
+        reportStop(recorder, failure);
       }
       injector.recordUnfinished();
     }
@@ -79,11 +79,19 @@ record Trial(String name, Testbed.Setup setup, LoadProfile load, long seed, Scri
       run.awaitService();
       assessment = script.play(run);
       run.awaitHealth();
+    } catch (IOException failure) {
+      // Clients may now time out by the dozen, and the cause must come before them in the report.
+      reportStop(recorder, failure);
+      return Assessment.NONE;
     } finally {
       workload.stop();
     }
     workload.readEverything();
     run.awaitIdleExcept(assessment.frozenProcedures());
     return assessment;
+  }
+
+  private static void reportStop(Recorder recorder, IOException failure) {
+    recorder.report(Promise.SCENARIO, "the run could not go on: " + failure.getMessage());
   }
 }

@@ -47,8 +47,9 @@ record BackupOperations(Router router) {
       throw invalid("number is for backups, and at, before and history are for an archive");
     }
     if (database != null) {
-      return completedFuture(
-          new Operation.Restore(database, folder, ttl, number, call.parameter("from"), wish));
+      var restore =
+          new Operation.Restore(database, folder, ttl, number, call.parameter("from"), wish);
+      return wish == null ? completedFuture(restore) : onArchives(restore);
     }
     if (wish != null) {
       return restoreAll(folder, wish, ttl);
@@ -69,9 +70,8 @@ record BackupOperations(Router router) {
 
   private CompletableFuture<Operation> restoreAll(
       String folder, Archived.Wish wish, Operation.Restore.@Nullable Ttl ttl) {
-    requireArchives();
-    return router
-        .ask(new AdminRequest.FindCheckpoint(folder, wish), FOLDER_LIMIT)
+    return requireArchives()
+        .thenCompose(_ -> router.ask(new AdminRequest.FindCheckpoint(folder, wish), FOLDER_LIMIT))
         .thenApply(
             found -> new Operation.RestoreAll(found.databases(), folder, 0, ttl, found.point()));
   }
@@ -80,23 +80,22 @@ record BackupOperations(Router router) {
     return router.ask(new AdminRequest.ListBackups(folder), FOLDER_LIMIT);
   }
 
-  Operation startArchive(HttpCall call) {
-    requireArchives();
+  CompletableFuture<Operation> startArchive(HttpCall call) {
     long seconds = call.number("keep", USUAL_KEEP.toSeconds());
     if (seconds > LONGEST_KEEP.toSeconds()) {
       throw invalid("an archive can be kept for " + LONGEST_KEEP.toDays() + " days at most");
     }
-    return new Operation.StartArchive(call.required("folder"), TimeUnit.SECONDS.toMillis(seconds));
+    return onArchives(
+        new Operation.StartArchive(call.required("folder"), TimeUnit.SECONDS.toMillis(seconds)));
   }
 
-  Operation stopArchive() {
-    requireArchives();
-    return new Operation.StopArchive();
+  CompletableFuture<Operation> stopArchive() {
+    return onArchives(new Operation.StopArchive());
   }
 
-  Operation forgetHistory(HttpCall call) {
-    requireArchives();
-    return new Operation.ForgetHistory(call.required("folder"), call.required("history"));
+  CompletableFuture<Operation> forgetHistory(HttpCall call) {
+    return onArchives(
+        new Operation.ForgetHistory(call.required("folder"), call.required("history")));
   }
 
   private Archived.@Nullable Wish wishOf(HttpCall call) {
@@ -110,20 +109,19 @@ record BackupOperations(Router router) {
     if (history == null && at == null && before == 0) {
       return null;
     }
-    requireArchives();
     return new Archived.Wish(
         history,
         at == null ? null : TimeUnit.NANOSECONDS.toMillis(Timestamps.parse(at, ZoneOffset.UTC)),
         before);
   }
 
+  private CompletableFuture<Operation> onArchives(Operation operation) {
+    return requireArchives().thenApply(_ -> operation);
+  }
+
   /** A leader of an earlier release would pass over what it does not know. */
-  private void requireArchives() {
-    if (!router.isOn(Feature.ARCHIVE)) {
-      throw new TallowException(
-          ErrorCode.NOT_SUPPORTED,
-          "an archive needs a later cluster version; run `tallow cluster version --turn-on` first");
-    }
+  private CompletableFuture<?> requireArchives() {
+    return router.require(Feature.ARCHIVE, "an archive");
   }
 
   private static TallowException invalid(String message) {

@@ -57,9 +57,9 @@ public final class ProcedureEndpoints {
             operation("/admin/backup", backups::backup),
             laterOperation("/admin/restore", backups::restore),
             Endpoint.of("GET", "/admin/backups", this::listBackups),
-            operation("/admin/archive/start", backups::startArchive),
-            operation("/admin/archive/stop", _ -> backups.stopArchive()),
-            operation("/admin/archive/forget", backups::forgetHistory),
+            laterOperation("/admin/archive/start", backups::startArchive),
+            laterOperation("/admin/archive/stop", _ -> backups.stopArchive()),
+            laterOperation("/admin/archive/forget", backups::forgetHistory),
             operation("/admin/logs/force-seal", c -> new Operation.ForceSeal(c.number("lease"))),
             command(
                 "/admin/procedures/suspend",

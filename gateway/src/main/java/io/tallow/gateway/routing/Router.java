@@ -12,6 +12,7 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.version.Feature;
 import io.tallow.wire.Address;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.GatewayRequest;
 import io.tallow.wire.NodeIdentity;
@@ -168,6 +169,28 @@ public final class Router {
 
   public boolean isOn(Feature feature) {
     return coordinator.isOn(feature);
+  }
+
+  /**
+   * Fails unless the cluster has a feature. Only the leader can say that it has not: this gateway
+   * may not have heard yet, and a new cluster may be about to rise.
+   *
+   * @param what names the feature for the user
+   */
+  public CompletableFuture<?> require(Feature feature, String what) {
+    if (isOn(feature)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return ask(new AdminRequest.RaiseVersion(0, true), PATIENCE)
+        .thenAccept(report -> {
+          if (!feature.isOn(report.version())) {
+            throw new TallowException(
+                ErrorCode.NOT_SUPPORTED,
+                what
+                    + " needs a later cluster version; run `tallow cluster version --turn-on` first");
+          }
+          coordinator.learnVersion(report.version());
+        });
   }
 
   public NodeIdentity self() {

@@ -183,11 +183,11 @@ final class UpgradeTest {
 
     var required = cluster.router(gateway).require(Feature.ARCHIVE, "an archive");
     world.runFor(Duration.ofMillis(500));
-    assertThat(required).isNotDone();
+    assertThat(required.exceptionNow()).hasMessageContaining("waits for all its coordinators");
     cluster.bootIfDown(late);
     world.runFor(Duration.ofSeconds(3));
 
-    assertThat(required).isCompleted();
+    assertThat(cluster.router(gateway).require(Feature.ARCHIVE, "an archive")).isCompleted();
   }
 
   @Test

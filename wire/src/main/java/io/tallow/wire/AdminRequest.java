@@ -17,17 +17,8 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
     }
   }
 
-  /**
-   * Turns on a cluster version, unless the cluster already has it. 0 thus only asks.
-   *
-   * @param awaitsFounding whether a new cluster must first know its version
-   */
-  record RaiseVersion(int to, @Since(value = 6, hint = true) boolean awaitsFounding)
-      implements AdminRequest<VersionReport> {
-    public RaiseVersion(int to) {
-      this(to, false);
-    }
-  }
+  /** Turns on a cluster version, unless the cluster already has it. 0 thus only asks. */
+  record RaiseVersion(int to) implements AdminRequest<VersionReport> {}
 
   /**
    * Lists or counts the visible regions of one database, or of all.

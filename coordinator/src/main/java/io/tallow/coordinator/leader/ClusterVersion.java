@@ -58,7 +58,7 @@ final class ClusterVersion {
         requireFounded();
         check(request);
       }
-      case AdminRequest.RaiseVersion r when r.awaitsFounding() -> requireFounded();
+      case AdminRequest.RaiseVersion r when r.to() != 0 -> requireFounded();
       case AdminRequest.StartOperation r
           when r.operation() instanceof Operation.Restore
               || r.operation() instanceof Operation.RestoreAll -> {

@@ -164,7 +164,7 @@ final class OldCatalogGuard {
               AdminRequest.ListRegions _,
               AdminRequest.ListProcedures _ ->
               false;
-          case AdminRequest.RaiseVersion(int to, _) -> awaitsDisk && to != 0;
+          case AdminRequest.RaiseVersion(int to) -> awaitsDisk && to != 0;
           // These start nothing, and a group has to be steered while all its disks are away.
           case AdminRequest.AwaitProcedure _,
               AdminRequest.SuspendProcedure _,

@@ -11,6 +11,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.version.Feature;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
@@ -181,7 +182,9 @@ public final class Router {
     if (isOn(feature)) {
       return CompletableFuture.completedFuture(null);
     }
-    return ask(new AdminRequest.RaiseVersion(0, true), PATIENCE)
+    // Every cluster has this version. Unlike 0, a new one refuses it for now, until it knows its
+    // own.
+    return ask(new AdminRequest.RaiseVersion(VersionRange.OF_THIS_BUILD.oldest()), PATIENCE)
         .thenAccept(report -> {
           if (!feature.isOn(report.version())) {
             throw new TallowException(

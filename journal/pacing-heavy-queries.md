@@ -39,5 +39,6 @@ The spikes that remain are probably single queries that build a field's minute t
 - **"Numbers in a text are values."** Fields are named `f12` and `f13`, so a tenant's dashboards shared a shape with its heavy queries, and waited behind them. Digits in names now count, and only queries that are dear beside the tenant's other heavy ones wait.
 - **"A control loop can start open."** A minute's p99 is decided by its worst 0.6 s. The pace starts slow instead.
 - **"Time at the door is cost."** After a fault every request is slow. Cost is what the nodes report, and a tenant is paced only if it has most of it.
+- **"Then no recovery is paced."** In a simulated blackout the largest tenant caught up last, had most of the cost, and was refused. Pacing now waits for 15 s after trouble that no greedy tenant explains. The figures above are from before that rule.
 
 Not built: a limit on how many nodes one heavy query asks at once, and on how many queries of an unknown shape may start together. Those would attack the spikes and the first seconds.

@@ -30,6 +30,9 @@ public final class HeavyQueries {
   /** The pace outlasts a lull, such as while the tenant's clients wait at other gateways. */
   private static final long PACED_FOR = 5 * SECOND;
 
+  /** After a fault the largest tenant catches up last, and would pass for a greedy one. */
+  private static final long CATCHING_UP_FOR = 15 * SECOND;
+
   private static final long KEPT_FOR = 600 * SECOND;
 
   private static final double LEAST_CORES = 0.1;
@@ -48,6 +51,9 @@ public final class HeavyQueries {
   private final RecentCost allCost = new RecentCost();
   private double allowedCores = LEAST_CORES;
 
+  /** When a small request last took over a second, with no greedy tenant to blame. */
+  private long troubleAt;
+
   private long secondStart;
   private long liveRequests;
   private long liveNanos;
@@ -56,6 +62,7 @@ public final class HeavyQueries {
   HeavyQueries(Loop loop) {
     this.loop = loop;
     secondStart = loop.nanoTime();
+ troubleAt = secondStart - CATCHING_UP_FOR;
   }
 
   public Query begin(Job job, String text) {
@@ -72,6 +79,9 @@ public final class HeavyQueries {
       if (tenant.heavyAtOnce > 0 && !tenant.name.equals(tenantName)) {
         tenant.othersSeenAt = now;
       }
+    }
+    if (nanos > SECOND && tenants.values().stream().noneMatch(Tenant::isGreedy)) {
+      troubleAt = now;
     }
     liveRequests++;
     liveNanos += nanos;
@@ -235,7 +245,11 @@ public final class HeavyQueries {
     /** A tenant that has the cluster to itself harms nobody else. */
     boolean isPaced() {
       long now = loop.nanoTime();
-      return now - greedyAt < PACED_FOR && now - othersSeenAt < PACED_FOR;
+      return isGreedy() && now - othersSeenAt < PACED_FOR && now - troubleAt >= CATCHING_UP_FOR;
+    }
+
+    boolean isGreedy() {
+      return loop.nanoTime() - greedyAt < PACED_FOR;
     }
 
     /** A shape's first query often fills caches, so the estimate falls faster than it rises. */

@@ -79,6 +79,18 @@ class HeavyQueriesTest {
     assertThat(heavyPacedScans).isZero();
   }
 
+  @Test
+  void theLastTenantToCatchUpAfterAFaultIsNotPaced() {
+    writes("north", 100);
+    door.heavyQueries().noteLive("north", Duration.ofSeconds(2).toNanos());
+    keepAsking("large", 16);
+    writes("north", 1000);
+    assertThat(heavyPacedScans).isZero();
+
+    writes("north", 1000);
+    assertThat(heavyPacedScans).as("if it never ends").isPositive();
+  }
+
   private void keepAsking(String tenant, int clients) {
     for (int client = 0; client < clients; client++) {
       ask(

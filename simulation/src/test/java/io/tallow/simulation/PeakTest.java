@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code -Dtallow.seeds} and {@code -Dtallow.trace} work as in {@link SimulationTest}. */
 final class PeakTest {
@@ -22,16 +21,13 @@ final class PeakTest {
     assertThat(SimulationTest.failuresOf(hardest, seed -> new Peak(seed).run())).isEmpty();
   }
 
-  /** Any change gives each seed a new run, so it takes many to fail for certain. */
+  /** Cold hosts once needed over a minute in these, on cores that are about 80% busy. */
   @Test
-  @ExpectedToFail(
-      value = "on cores that are about 80% busy, cold hosts need longer to catch up",
-      withExceptions = AssertionError.class)
-  void calmsDownWithinAMinuteHoweverBusyItIs() {
-    LongStream.of(
-            501579, 501732, 501093, 501615, 900282, 900264, 900099, 900066, 900027, 900228, 20208,
-            20019, 501321, 40503)
-        .forEach(seed -> assertThat(new Peak(seed).run().calmAfter()).isLessThanOrEqualTo(60));
+  void calmsDownInTheRunsThatWereSlowest() {
+    LongStream slowest =
+        LongStream.of(
+            900192, 900111, 900264, 900228, 900027, 900306, 900207, 900012, 501321, 40503);
+    assertThat(SimulationTest.failuresOf(slowest, seed -> new Peak(seed).run())).isEmpty();
   }
 
   @Test

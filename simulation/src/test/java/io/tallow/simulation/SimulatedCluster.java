@@ -36,7 +36,6 @@ import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest.Applied;
 import io.tallow.wire.StorageRequest.RegionStatus;
-import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.peers.PeerNetwork;
@@ -500,7 +499,7 @@ final class SimulatedCluster {
                 own == null
                     ? engines.apply(
                         new ColumnarEngine(loop.workers(), 2, engineMemory, loop::nanoTime))
-                    : costlyEngine(loop, workers.of(Job.upkeep(loop)), own),
+                    : costlyEngine(loop, workers.forUpkeep(), own),
                 workers);
         storageNodes.add(storage);
         storage.start();

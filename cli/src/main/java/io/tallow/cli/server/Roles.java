@@ -22,7 +22,6 @@ import io.tallow.storage.config.StorageConfig;
 import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
-import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.netty.Credentials;
 import io.tallow.wire.netty.FileVolume;
@@ -191,8 +190,7 @@ final class Roles {
     int cores = Runtime.getRuntime().availableProcessors();
     var workers = new SharedWorkers(loop, cores);
     var engine =
-        new ColumnarEngine(
-            workers.of(Job.upkeep(loop)), cores, HeapShare.ofEngine(heap), System::nanoTime);
+        new ColumnarEngine(workers.forUpkeep(), cores, HeapShare.ofEngine(heap), System::nanoTime);
     var log = new QuorumLog(loop, network, leader, HeapShare.LOG_LAG.of(heap));
     var node =
         new StorageNode(

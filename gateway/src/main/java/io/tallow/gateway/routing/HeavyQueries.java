@@ -62,7 +62,7 @@ public final class HeavyQueries {
   HeavyQueries(Loop loop) {
     this.loop = loop;
     secondStart = loop.nanoTime();
- troubleAt = secondStart - CATCHING_UP_FOR;
+    troubleAt = secondStart - CATCHING_UP_FOR;
   }
 
   public Query begin(Job job, String text) {

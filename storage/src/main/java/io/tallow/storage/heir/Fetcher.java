@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Brings inheritances what they lack from the disks, and opens their regions. */
+/** Brings inheritances what they lack from the disks, and hands them to the {@link Applier}. */
 final class Fetcher {
   /** After a failover many regions get new heirs at once, which must not crowd requests out. */
   private static final Duration PAUSE = Duration.ofMillis(3);
@@ -42,7 +42,7 @@ final class Fetcher {
   private final SharedLog log;
   private final Allowance memory;
   private final BackgroundBudget budget;
-  private final Follower.Opener opener;
+  private final Applier applier;
   private final Set<Inheritance> waiting = new LinkedHashSet<>();
   private boolean isRunning;
 
@@ -52,8 +52,8 @@ final class Fetcher {
       SharedLog log,
       Allowance memory,
       BackgroundBudget budget,
-      Follower.Opener opener) {
-    this.opener = opener;
+      Applier applier) {
+    this.applier = applier;
     this.log = log;
     this.loop = loop;
     this.objects = objects;
@@ -63,7 +63,8 @@ final class Fetcher {
 
   /** Queues it. What fails, or finds no room, waits for the next briefing. */
   void fetchInTurn(Inheritance inheritance) {
-    if (inheritance.isIncomplete() && waiting.add(inheritance) && !isRunning) {
+    applier.applyInTurn(inheritance);
+    if (inheritance.lacksData() && waiting.add(inheritance) && !isRunning) {
       isRunning = true;
       loop.execute(this::takeTurn);
     }
@@ -71,7 +72,8 @@ final class Fetcher {
 
   CompletableFuture<Done> fetchNow(Inheritance inheritance) {
     return fetchSome(inheritance)
-        .thenComposeAsync(more -> more ? fetchNow(inheritance) : completedFuture(Done.DONE), loop);
+        .thenComposeAsync(
+            more -> more ? fetchNow(inheritance) : applier.applyNow(inheritance), loop);
   }
 
   private void takeTurn() {
@@ -96,6 +98,7 @@ final class Fetcher {
         .thenAccept(more -> {
           // They take turns, so that every region has its log before any has all of its pages.
           waiting.remove(inheritance);
+          applier.applyInTurn(inheritance);
           if (more) {
             waiting.add(inheritance);
           }
@@ -109,7 +112,7 @@ final class Fetcher {
   private CompletableFuture<Boolean> fetchSome(Inheritance inheritance) {
     return completedFuture(inheritance)
         .thenCompose(this::step)
-        .handle((any, failure) -> failure == null && any && inheritance.isIncomplete());
+        .handle((any, failure) -> failure == null && any && inheritance.lacksData());
   }
 
   private CompletableFuture<Boolean> step(Inheritance inheritance) {
@@ -127,17 +130,7 @@ final class Fetcher {
       }
     }
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> openAndApply(inheritance))
-        .thenApply(any -> any || reads.stream().anyMatch(CompletableFuture::join));
-  }
-
-  private CompletableFuture<Boolean> openAndApply(Inheritance inheritance) {
-    if (inheritance.mayOpen()) {
-      return inheritance
-          .open(opener)
-          .thenApply(_ -> inheritance.applySome() || inheritance.isOpen());
-    }
-    return completedFuture(inheritance.applySome());
+        .thenApply(_ -> reads.stream().anyMatch(CompletableFuture::join));
   }
 
   private boolean hasRoomForPages(List<ObjectPart> parts) {

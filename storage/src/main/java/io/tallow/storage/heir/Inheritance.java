@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * they are all here the region is opened, and the log goes into its {@link Follower}.
  */
 final class Inheritance {
-  /** About a millisecond's work. */
-  private static final int MOST_BYTES_A_STEP = 512 << 10;
+  /** So few are applied between two looks at the clock. */
+  private static final int BATCHES_AT_ONCE = 4;
 
   /** About how much larger totals are in memory than in their primer. */
   private static final int GROWTH_ON_OPENING = 4;
@@ -98,8 +98,12 @@ final class Inheritance {
     return part.length() < 0;
   }
 
+  boolean lacksData() {
+    return !missing.isEmpty() || nextGap() != null;
+  }
+
   boolean isIncomplete() {
-    return !missing.isEmpty() || nextGap() != null || mayOpen() || canApply();
+    return lacksData() || mayOpen() || canApply();
   }
 
   boolean isOpen() {
@@ -122,7 +126,7 @@ final class Inheritance {
   }
 
   /** After a failure it stays closed until the owner names another manifest. */
-  CompletableFuture<?> open(Follower.Opener opener) {
+  CompletableFuture<Void> open(Follower.Opener opener) {
     Briefing.Hot known = requireNonNull(hot);
     long givenUpBefore = followersGivenUp;
     hasTriedOpening = true;
@@ -142,24 +146,21 @@ final class Inheritance {
         });
   }
 
-  private boolean canApply() {
+  boolean canApply() {
     return follower != null && log.hasStartOf(follower.next());
   }
 
-  /** Moves the next records from the excerpts into the open region, or else returns false. */
-  boolean applySome() {
-    if (follower == null || !canApply()) {
-      return false;
-    }
+  /** Moves the next records from the excerpts into the open region, if it {@link #canApply}. */
+  void applySome() {
+    Follower open = requireNonNull(follower);
     try {
-      follower.apply(log.take(follower.next(), MOST_BYTES_A_STEP));
+      open.apply(log.takeBatches(open.next(), BATCHES_AT_ONCE));
     } catch (RuntimeException | Error halfApplied) {
       closeFollower();
       hasTriedOpening = true;
       throw halfApplied;
     }
     chargeFollower();
-    return true;
   }
 
   private void chargeFollower() {

@@ -50,7 +50,7 @@ public final class Inheritances {
     this.log = log;
     this.loop = loop;
     memory = new Allowance(spareBytes);
-    fetcher = new Fetcher(loop, objects, log, memory, budget, opener);
+    fetcher = new Fetcher(loop, objects, log, memory, budget, new Applier(loop, budget, opener));
   }
 
   public void start() {
@@ -72,7 +72,6 @@ public final class Inheritances {
       } else if (inheritance.hot() == null) {
         unknown.add(briefing.regionId());
       }
-      inheritance.applySome();
       if (request.urgent()) {
         fetches.add(fetcher.fetchNow(inheritance));
       } else {

@@ -8,6 +8,7 @@ import io.tallow.wire.Briefing.Rows;
 import io.tallow.wire.LogSpan;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -98,7 +99,7 @@ final class LogExcerpts {
   }
 
   /** Hands over as much of a span's start as is here, up to about so many bytes. */
-  SharedLog.Page take(LogSpan span, int mostBytes) {
+  private SharedLog.Page take(LogSpan span, int mostBytes) {
     List<byte[]> batches = new ArrayList<>();
     LongArrayList entries = new LongArrayList();
     long position = span.firstEntry();
@@ -119,6 +120,34 @@ final class LogExcerpts {
     }
     drop(new Briefing.Flushed(span.epoch(), position)::covers);
     return new SharedLog.Page(batches, entries.toLongArray(), span.from(position));
+  }
+
+  /** The same for about so many batches of one excerpt, which must {@link #hasStartOf} the span. */
+  SharedLog.Page takeBatches(LogSpan span, int count) {
+    Rows rows = holding(span.epoch(), span.firstEntry());
+    if (rows == null) {
+      return take(span, 0);
+    }
+    long[] entries = rows.entries();
+    int first = firstFrom(entries, span.firstEntry());
+    long end = first + count < entries.length ? entries[first + count - 1] + 1 : rows.endEntry();
+    end = Math.min(end, span.endEntry());
+    int after = firstFrom(entries, end);
+    drop(new Briefing.Flushed(span.epoch(), end)::covers);
+    return new SharedLog.Page(
+        rows.batches().subList(first, after),
+        Arrays.copyOfRange(entries, first, after),
+        span.from(end));
+  }
+
+  /** Entries ascend, and one may hold several batches. */
+  private static int firstFrom(long[] entries, long entry) {
+    int found = Arrays.binarySearch(entries, entry);
+    int index = found < 0 ? -found - 1 : found;
+    while (index > 0 && entries[index - 1] == entry) {
+      index--;
+    }
+    return index;
   }
 
   boolean hasStartOf(LogSpan span) {

@@ -21,6 +21,7 @@ final class Flusher {
 
   private final Services services;
   private final FlushPolicy policy;
+  private final RewritePace pace;
   private final LogTrimmer trimmer;
   private final Regions regions;
   private final Function<Region, Rewriter> rewriters;
@@ -79,11 +80,13 @@ final class Flusher {
   Flusher(
       Services services,
       FlushPolicy policy,
+      RewritePace pace,
       LogTrimmer trimmer,
       Regions regions,
       Function<Region, Rewriter> rewriters) {
     this.services = services;
     this.policy = policy;
+    this.pace = pace;
     this.trimmer = trimmer;
     this.regions = regions;
     this.rewriters = rewriters;
@@ -100,8 +103,11 @@ final class Flusher {
       if (!watched.containsKey(region)) {
         watched.put(region, new Unflushed(region));
       }
-      if (running < services.config().parallelRewrites() && policy.isUrgent(region)) {
-        wake();
+      if (policy.isUrgent(region)) {
+        pace.hurry();
+        if (running < services.config().parallelRewrites()) {
+          wake();
+        }
       }
     }
   }
@@ -162,7 +168,9 @@ final class Flusher {
       if (next.isDue(now) && (policy.isUrgent(next.region) || takeTurn(next, now))) {
         running++;
         Rewriter rewriter = rewriters.apply(next.region);
-        (next.isPressing(now) ? rewriter.flushUnlessHeld() : rewriter.flushWithoutHurry())
+        (policy.isUrgent(next.region)
+                ? rewriter.flushUnlessHeld()
+                : rewriter.flushForAge(next.isPressing(now)))
             .thenAccept(committed -> ended(next, now, committed));
       }
     }

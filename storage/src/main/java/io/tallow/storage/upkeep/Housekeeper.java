@@ -26,6 +26,7 @@ public final class Housekeeper {
   private final long lease;
   private final Regions regions;
   private final Map<Region, Rewriter> rewriters = new HashMap<>();
+  private final RewritePace pace;
   private final FlushPolicy policy;
   private final Flusher flusher;
   private final Compactor compactor;
@@ -39,10 +40,16 @@ public final class Housekeeper {
     this.services = services;
     this.lease = lease;
     this.regions = regions;
+    pace = new RewritePace(services.loop(), services.workers(), services.background());
     policy = new FlushPolicy(services, regions, pressure);
     flusher =
         new Flusher(
-            services, policy, new LogTrimmer(services, lease, pressure), regions, this::rewriterOf);
+            services,
+            policy,
+            pace,
+            new LogTrimmer(services, lease, pressure),
+            regions,
+            this::rewriterOf);
     compactor = new Compactor(services, this::rewriterOf);
     warmer = new Warmer(services.loop(), services.background());
     stages = new AbandonedStages(services.loop(), this::rewriterOf);
@@ -86,7 +93,7 @@ public final class Housekeeper {
 
   public Rewriter rewriterOf(Region region) {
     return rewriters.computeIfAbsent(
-        region, _ -> new Rewriter(services, lease, regions, region, () -> rewritten(region)));
+        region, _ -> new Rewriter(services, lease, regions, region, pace, () -> rewritten(region)));
   }
 
   private void rewritten(Region region) {
@@ -128,6 +135,7 @@ public final class Housekeeper {
       regions.all().forEach(this::watchForFlushes);
     }
     policy.reclaimFlushedRows();
+    pace.renew();
     flusher.survey();
     compactor.startNext();
     warmer.startNext();

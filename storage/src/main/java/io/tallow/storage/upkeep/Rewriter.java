@@ -44,6 +44,7 @@ public final class Rewriter {
   private final Regions regions;
   private final Region region;
   private final RegionExpiry expiry;
+  private final RewritePace pace;
   private final Runnable installed;
   private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
   private CompletableFuture<Boolean> flushingAhead = latest;
@@ -56,8 +57,14 @@ public final class Rewriter {
   /** Since the last compaction that was written, or step of a view that failed. */
   private boolean hasCompactionFailed;
 
-  public Rewriter(
-      Services services, long lease, Regions regions, Region region, Runnable installed) {
+  Rewriter(
+      Services services,
+      long lease,
+      Regions regions,
+      Region region,
+      RewritePace pace,
+      Runnable installed) {
+    this.pace = pace;
     this.installed = installed;
     this.services = services;
     this.lease = lease;
@@ -94,8 +101,13 @@ public final class Rewriter {
   }
 
   /** The same, when no more than the rows' age calls for it. */
-  CompletableFuture<Boolean> flushWithoutHurry() {
-    return inTurn(this::flushIfPermitted, true);
+  CompletableFuture<Boolean> flushForAge(boolean isLate) {
+    return inTurn(
+        () -> {
+          isUnhurried &= !isLate;
+          return flushIfPermitted();
+        },
+        true);
   }
 
   private CompletableFuture<Boolean> flushIfPermitted() {
@@ -265,6 +277,7 @@ public final class Rewriter {
   /** Cuts a long compaction short, because a client waits for the rewrites behind it. */
   void hurry() {
     isUnhurried = false;
+    pace.hurry();
     interruptions.request();
   }
 
@@ -297,6 +310,7 @@ public final class Rewriter {
                     ? rewrite.get()
                     : CompletableFuture.completedFuture(false))
             .exceptionally(this::failed);
+    pace.follow(latest, !mayWait);
     return latest;
   }
 

@@ -14,7 +14,8 @@ import java.util.Map;
  * <p>Such work goes in steps, and rests after each. The rest grows with the square of the host's
  * {@linkplain CoreGauge#crowding crowding}, so an idle host pays nothing, and there is no threshold
  * to oscillate around. Kinds that want time together divide it by their priorities, and each has a
- * floor, so none starves. The price is that a step, once begun, runs to its end.
+ * floor, so none starves. A step that is long beside a request also {@linkplain #restWithinSteps
+ * rests within itself}.
  *
  * <p>Use it on the loop.
  */
@@ -23,6 +24,9 @@ public final class BackgroundBudget {
 
   /** A node without requests counts as a small one with its usual load. */
   private static final double LEAST_USE = 0.05;
+
+  private static final double REST_WITHIN_STEPS_AT_PEAK = 4;
+  private static final double MOST_REST_WITHIN_STEPS = 6;
 
   private final Loop loop;
   private final CoreGauge gauge;
@@ -57,6 +61,16 @@ public final class BackgroundBudget {
     Duration rest = rest(kind, nanos, share(kind));
     wantsTimeUntil.put(kind, loop.nanoTime() + rest.plus(PERIOD).toNanos());
     return rest;
+  }
+
+  /**
+   * How many times as long as its turns a long step should rest between them. A thread that always
+   * has work gets as much of a core as one that serves requests, and at the peak that is more than
+   * they can spare, however long the rest after the step is.
+   */
+  public double restWithinSteps() {
+    return Math.min(
+        MOST_REST_WITHIN_STEPS, REST_WITHIN_STEPS_AT_PEAK * Math.pow(gauge.crowding(), 2));
   }
 
   /** Call it for each write and each narrow scan. */

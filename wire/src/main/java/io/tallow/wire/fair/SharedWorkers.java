@@ -2,12 +2,17 @@ package io.tallow.wire.fair;
 
 import io.tallow.wire.fair.FairQueue.Turn;
 import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 
 /** A node's worker threads. Each task is one turn, and should be short. It is thread-safe. */
 public final class SharedWorkers {
+  /** A rewrite that a client comes to wait for may have to sit one out. */
+  private static final long LONGEST_REST_NANOS = Duration.ofMillis(100).toNanos();
+
   private final Loop loop;
   private final FairQueue queue;
+  private volatile double restOfUpkeep;
 
   /** There are two places a core, since a tenant gets half of them at most. */
   public SharedWorkers(Loop loop, int cores) {
@@ -21,6 +26,22 @@ public final class SharedWorkers {
       queue.add(job, turn -> run(turn, task));
       dispatch();
     };
+  }
+
+  /** Makes the executor of the node's flushes and compactions. */
+  public Executor forUpkeep() {
+    Job job = Job.upkeep(loop);
+    return new RestingTurns(
+        loop,
+        of(job),
+        job,
+        0,
+        worked -> Duration.ofNanos(Math.min(LONGEST_REST_NANOS, (long) (worked * restOfUpkeep))));
+  }
+
+  /** From now on, upkeep rests between its turns for so many times as long as it has worked. */
+  public void restUpkeep(double times) {
+    restOfUpkeep = times;
   }
 
   private void dispatch() {

@@ -187,7 +187,7 @@ public final class Ledger<P extends Step<P>> {
         new Result(
             event.id(),
             procedure.type(),
-            procedure.subject(),
+            procedure.subject() + procedure.step().finding(),
             procedure.tenant(),
             procedure.key(),
             event.status(),

@@ -33,4 +33,9 @@ public interface Step<P> {
   default long bytes() {
     return 0;
   }
+
+  /** What a procedure that ends with this step adds to the subject of its result. */
+  default String finding() {
+    return "";
+  }
 }

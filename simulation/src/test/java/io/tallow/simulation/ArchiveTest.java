@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -370,7 +371,8 @@ final class ArchiveTest extends SqlStage {
     assertThat(archive.history()).isNotEqualTo(old);
     assertThat(archive.report().otherClaims()).containsExactly(old);
     assertThat(errorAt(null)).contains(old, archive.history(), "--history");
-    assertThat(sumAt(before)).isEqualTo(55);
+    assertThat(errorAt(before)).contains(old, archive.history(), "--history");
+    assertThat(sumAt(new Wish(old, before.atMillis(), 0))).isEqualTo(55);
     assertThat(forget(archive.history())).contains("is writing");
     assertThat(forget("0123456789ab")).contains("no history");
 
@@ -398,6 +400,53 @@ final class ArchiveTest extends SqlStage {
     stage.world.runFor(Duration.ofMinutes(2));
     assertThat(errorAt(early)).contains("begins only at");
     assertThat(sumAt(null)).isEqualTo(55);
+  }
+
+  @Test
+  void aMomentThatItsOwnHistoryLacksIsNotTakenFromAnotherCluster() {
+    begin(Duration.ofDays(1));
+    var second = StageArchive.start(new Stage(2), archive.folder());
+    archive.stop();
+    Wish moment = archive.moment();
+    run("DELETE FROM t WHERE n > 1");
+    long delete = stage.state().history().all().getLast().procedureId();
+    for (int i = 0; i <= delete; i++) {
+      second.stage().run(new Operation.StartArchive(archive.folder().toString(), 86_400_000));
+    }
+    second.stage().world.runFor(Duration.ofMinutes(2));
+
+    for (Wish wish : List.of(moment, new Wish(null, null, delete))) {
+      assertThat(errorAt(wish)).contains(archive.history(), second.history(), "--history");
+    }
+
+    second.stop();
+    assertThat(forget(second.history())).isEmpty();
+    assertThat(errorAt(moment)).contains(archive.history() + " reaches only to");
+    assertThat(errorAt(new Wish(null, null, delete))).contains(archive.history() + " ends before");
+  }
+
+  @Test
+  void aClusterThatNeverArchivedThereGuessesNoHistory() {
+    begin(Duration.ofDays(1));
+    Wish moment = archive.moment();
+    run("DELETE FROM t WHERE n > 1");
+    long delete = stage.state().history().all().getLast().procedureId();
+    archive.awaitRound();
+    var site = new StageArchive(new Stage(2), archive.folder());
+    assertThat(site.tryRestore("a", DATABASE, new Wish(null, null, delete), Ttl.NONE))
+        .contains("--history", archive.history());
+    site.restore("a", DATABASE, new Wish(archive.history(), null, delete), Ttl.NONE);
+    var restore = new Operation.Restore("b", "" + archive.folder(), Ttl.NONE, 0, DATABASE, moment);
+    String[] subject = site.stage().run(restore).subject().split(", at |\\)", -1);
+    assertThat(subject[0]).endsWith("history " + archive.history());
+    assertThat(Instant.parse(subject[1]).toEpochMilli() - moment.atMillis()).isBetween(0L, 1100L);
+
+    // Only the first history has that moment, but the second may be the one that is meant.
+    Stage third = new Stage(3);
+    third.world.runFor(MINUTE);
+    String later = StageArchive.start(third, archive.folder()).history();
+    assertThat(site.tryRestore("c", DATABASE, moment, Ttl.NONE))
+        .contains("--history", archive.history(), later);
   }
 
   @Test

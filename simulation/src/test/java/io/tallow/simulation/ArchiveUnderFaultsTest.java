@@ -165,7 +165,11 @@ final class ArchiveUnderFaultsTest {
                 restorable.add(
                     new Restorable(
                         new Point(
-                            head.history(), baseOf(followsAGap ? head : last), head.round(), stamp),
+                            head.history(),
+                            baseOf(followsAGap ? head : last),
+                            head.round(),
+                            stamp,
+                            0),
                         answered,
                         placesOf(run, 0))));
       }

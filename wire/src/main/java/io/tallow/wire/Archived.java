@@ -38,14 +38,15 @@ public final class Archived {
    *
    * @param base the round whose whole catalog it builds on
    * @param round the first that holds all of it
+   * @param millis its moment, by the leader's clock
    */
   @Since(6)
-  public record Point(String history, long base, long round, long stamp) {}
+  public record Point(String history, long base, long round, long stamp, long millis) {}
 
   /**
    * The checkpoint that an operator asks for. Without a time or a procedure it is the latest.
    *
-   * @param history null unless several could be meant
+   * @param history null for the cluster's own, or else the archive's only one
    * @param beforeProcedure the id of one whose commit it precedes, or 0
    */
   @Since(6)

@@ -47,8 +47,10 @@ public sealed interface ArchivistRequest<R> extends Request<R> {
     WOULD_LEAVE_GAP
   }
 
+  /** {@code ownHistory} is null unless the cluster's archive is in that folder. */
   @Since(6)
-  record FindPoint(String folder, Archived.Wish wish) implements ArchivistRequest<Archived.Point> {}
+  record FindPoint(String folder, Archived.Wish wish, @Nullable String ownHistory)
+      implements ArchivistRequest<Archived.Point> {}
 
   /** Gives a checkpoint's databases and tokens, encoded as the header of a backup. */
   @Since(6)

@@ -64,7 +64,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--history",
       paramLabel = "ID",
-      description = "Which of an archive's histories, if several could be meant.")
+      description = "Which of an archive's histories. Default: this cluster's, or the only one.")
   @Nullable String history;
 
   @Mixin AdminApi api = new AdminApi();

@@ -91,7 +91,8 @@ public final class Archivist {
     return switch (request) {
       case ArchivistRequest.RunRounds run -> completedFuture(appoint(run));
       case ArchivistRequest.FindPoint find ->
-          new PointSearch(new ArchiveFolder(loop(), find.folder())).find(find.wish());
+          new PointSearch(new ArchiveFolder(loop(), find.folder()))
+              .find(find.wish(), find.ownHistory());
       case ArchivistRequest.ReadArchivedHeader read ->
           reader.read(read.folder(), read.point()).thenApply(ArchivedTables::header);
       case ArchivistRequest.ReadArchivedTables read ->

@@ -1,6 +1,5 @@
 package io.tallow.coordinator.archive;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.archive.History.Chain;
@@ -21,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,9 +30,12 @@ public record PointSearch(ArchiveFolder folder) {
   /** The checkpoint, or else why one history does not have it. */
   private record Answer(History history, @Nullable Point point, String lack) {}
 
+  private record Moment(long stamp, long millis) {}
+
   private record Kept(History history, boolean isClaimed, List<Chain> chains) {
-    Answer at(long base, long round, long stamp) {
-      return new Answer(history, new Point(history.id(), base, round, stamp), "");
+    Answer at(long base, Round round, Moment moment) {
+      return new Answer(
+          history, new Point(history.id(), base, round.number(), moment.stamp, moment.millis), "");
     }
 
     Answer lacks(String why) {
@@ -94,55 +95,53 @@ public record PointSearch(ArchiveFolder folder) {
             all -> all.stream().filter(each -> each.isClaimed || !each.chains.isEmpty()).toList());
   }
 
-  CompletableFuture<Point> find(Wish wish) {
+  /** {@code own} is the cluster's history, if its archive is in this folder. */
+  CompletableFuture<Point> find(Wish wish, @Nullable String own) {
     return histories()
         .thenCompose(all -> {
-          List<Kept> meant =
-              all.stream()
-                  .filter(each -> !each.chains.isEmpty())
-                  .filter(
-                      each -> wish.history() == null || each.history.id().equals(wish.history()))
-                  .toList();
-          if (meant.isEmpty()) {
-            throw folder
-                .files()
-                .unusable(
-                    wish.history() == null
-                        ? "it holds no complete round of an archive"
-                        : "it has no rounds of history "
-                            + wish.history()
-                            + "; tallow backups lists them");
+          if (all.stream().allMatch(each -> each.chains.isEmpty())) {
+            throw folder.files().unusable("it holds no complete round of an archive");
           }
-          return Parallel.map(loop(), meant, each -> find(each, wish))
-              .thenApply(answers -> choose(meant, answers));
+          String id = wish.history() != null ? wish.history() : implied(wish, own, all);
+          return find(
+              all.stream()
+                  .filter(each -> each.history.id().equals(id) && !each.chains.isEmpty())
+                  .findAny()
+                  .orElseThrow(() ->
+                      folder
+                          .files()
+                          .unusable(
+                              "it has no rounds of history " + id + "; tallow backups lists them")),
+              wish);
+        })
+        .thenApply(answer -> {
+          if (answer.point == null) {
+            throw folder.files().unusable("history " + answer.history.id() + " " + answer.lack);
+          }
+          return answer.point;
         });
   }
 
-  /** A forgotten history counts only if no claimed one has the checkpoint. */
-  private Point choose(List<Kept> histories, List<Answer> answers) {
-    List<Answer> found = answers.stream().filter(each -> each.point != null).toList();
-    List<Answer> claimed =
-        found.stream()
-            .filter(each ->
-                histories.stream()
-                    .anyMatch(kept -> kept.isClaimed && kept.history.equals(each.history)))
-            .toList();
-    List<Answer> best = claimed.isEmpty() ? found : claimed;
-    if (best.size() == 1) {
-      return requireNonNull(best.getFirst().point);
+  /**
+   * The choice never depends on which history has the moment, since that may be another cluster's.
+   * Each cluster numbers its own procedures, so an id implies no history but the cluster's own.
+   */
+  private String implied(Wish wish, @Nullable String own, List<Kept> all) {
+    if (own != null
+        && all.stream().noneMatch(each -> each.isClaimed && !each.history.id().equals(own))) {
+      return own;
+    } else if (own == null && all.size() == 1 && wish.beforeProcedure() == 0) {
+      return all.getFirst().history.id();
     }
     throw folder
         .files()
         .unusable(
-            best.isEmpty()
-                ? answers.stream()
-                    .map(each -> "history " + each.history.id() + " " + each.lack)
-                    .collect(Collectors.joining("; "))
-                : "it has the histories %s; tallow backups shows their times, and --history chooses one"
-                    .formatted(
-                        best.stream()
-                            .map(each -> each.history.id())
-                            .collect(Collectors.joining(" and "))));
+            "name one of its histories with --history: %s (%s); tallow backups shows their times"
+                .formatted(
+                    all.stream().map(each -> each.history.id()).collect(Collectors.joining(", ")),
+                    own == null
+                        ? "this cluster does not archive there"
+                        : "this cluster's is " + own));
   }
 
   private CompletableFuture<Answer> find(Kept kept, Wish wish) {
@@ -157,7 +156,8 @@ public record PointSearch(ArchiveFolder folder) {
   private static CompletableFuture<Answer> own(Kept kept, Marker marker) {
     return kept.history
         .read(marker)
-        .thenApply(round -> kept.at(marker.chain().first(), round.number(), round.stamp()));
+        .thenApply(round ->
+            kept.at(marker.chain().first(), round, new Moment(round.stamp(), round.millis())));
   }
 
   /** The first checkpoint from that time on, so that it has every write acknowledged by then. */
@@ -183,8 +183,7 @@ public record PointSearch(ArchiveFolder folder) {
               ? own(kept, found.get())
               : kept.history
                   .read(found.get())
-                  .thenApply(round ->
-                      kept.at(chain.first(), round.number(), firstStampFrom(round, millis)));
+                  .thenApply(round -> kept.at(chain.first(), round, firstFrom(round, millis)));
         });
   }
 
@@ -198,16 +197,16 @@ public record PointSearch(ArchiveFolder folder) {
     return history.markers(chain).thenApply(own -> Stream.concat(own.stream(), last).toList());
   }
 
-  private static long firstStampFrom(Round round, long millis) {
+  private static Moment firstFrom(Round round, long millis) {
     long stamp = round.firstStamp();
     for (byte[] bytes : round.entries()) {
       Entry entry = Codec.decode(bytes, Entry.class);
       if (!entry.changes().isEmpty() && entry.wallMillis() >= millis) {
-        break;
+        return new Moment(stamp, entry.wallMillis());
       }
       stamp += entry.changes().size();
     }
-    return stamp;
+    return new Moment(stamp, round.millis());
   }
 
   private CompletableFuture<Answer> before(Kept kept, long procedure) {
@@ -233,8 +232,8 @@ public record PointSearch(ArchiveFolder folder) {
                     rounds.stream()
                         .skip(1)
                         .flatMap(round ->
-                            stampBeforeCommit(round, procedure).stream()
-                                .mapToObj(stamp -> kept.at(chain.first(), round.number(), stamp)))
+                            beforeCommit(round, procedure).stream()
+                                .map(moment -> kept.at(chain.first(), round, moment)))
                         .findFirst()))
         .thenCompose(found -> {
           if (found.isPresent()) {
@@ -251,18 +250,18 @@ public record PointSearch(ArchiveFolder folder) {
         });
   }
 
-  private static OptionalLong stampBeforeCommit(Round round, long procedure) {
+  private static Optional<Moment> beforeCommit(Round round, long procedure) {
     long next = round.firstStamp();
-    long latest = next;
+    var latest = new Moment(next, round.previousMillis());
     for (byte[] bytes : round.entries()) {
       Entry entry = Codec.decode(bytes, Entry.class);
-      latest = entry.changes().isEmpty() ? latest : next;
+      latest = entry.changes().isEmpty() ? latest : new Moment(next, entry.wallMillis());
       if (entry.events().stream().anyMatch(event -> commits(event, procedure))) {
-        return OptionalLong.of(latest);
+        return Optional.of(latest);
       }
       next += entry.changes().size();
     }
-    return OptionalLong.empty();
+    return Optional.empty();
   }
 
   private static boolean commits(Event<Task> event, long procedure) {

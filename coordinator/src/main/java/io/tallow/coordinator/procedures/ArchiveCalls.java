@@ -4,6 +4,7 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.Feature;
+import io.tallow.wire.ArchiveState;
 import io.tallow.wire.Archived;
 import io.tallow.wire.ArchivistRequest;
 import io.tallow.wire.Codec;
@@ -39,7 +40,8 @@ public record ArchiveCalls(Context context) {
   }
 
   CompletableFuture<Archived.Point> find(String folder, Archived.Wish wish) {
-    return ask(new ArchivistRequest.FindPoint(folder, wish));
+    String own = ChangeArchive.in(context, folder).map(ArchiveState::history).orElse(null);
+    return ask(new ArchivistRequest.FindPoint(folder, wish, own));
   }
 
   CompletableFuture<BackupIndex.Header> header(String folder, Archived.Point point) {

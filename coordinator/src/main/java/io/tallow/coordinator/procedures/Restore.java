@@ -140,6 +140,14 @@ public sealed interface Restore extends Task {
     Job job();
 
     @Override
+    default String finding() {
+      Archived.Point point = job().point();
+      return point == null
+          ? ""
+          : " (history %s, at %s)".formatted(point.history(), Instant.ofEpochMilli(point.millis()));
+    }
+
+    @Override
     default Task rollback() {
       Whole whole = job().whole();
       int tokens = whole == null ? 0 : requireNonNullElse(whole.tokens(), 0);

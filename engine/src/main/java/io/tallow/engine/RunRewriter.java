@@ -148,7 +148,7 @@ final class RunRewriter {
     Merge(RewritePlan.Kind kind, long sliceBytes, long sieveBytes) {
       this.sieveBytes = sieveBytes;
       this.kind = kind;
-      writer = new RunWriter(resources.objectBytes(), folder.takesSmallPages(), effort);
+      writer = new RunWriter(resources.objectBytes(), folder, effort);
       cutter = new Cutter(sliceBytes, Cutter.Order.BY_KEY);
     }
 

@@ -19,6 +19,7 @@ final class MemoryFolder implements RegionObjects {
   final AtomicLong bytesWritten = new AtomicLong();
 
   boolean takesSmallPages = true;
+  boolean takesChunkSummaries = true;
   private final AtomicLong nextSequence = new AtomicLong();
   private final Executor answers;
 
@@ -51,6 +52,11 @@ final class MemoryFolder implements RegionObjects {
   @Override
   public boolean takesSmallPages() {
     return takesSmallPages;
+  }
+
+  @Override
+  public boolean takesChunkSummaries() {
+    return takesChunkSummaries;
   }
 
   void takeOver(MemoryFolder other) {

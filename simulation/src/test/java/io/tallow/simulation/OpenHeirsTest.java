@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import static java.util.stream.Collectors.summarizingDouble;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,11 +17,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,7 +102,7 @@ final class OpenHeirsTest {
     long check() {
       run("CREATE DATABASE south WITH (undrop_window = 'none')");
       run(
-          "CREATE TABLE t (time TIMESTAMPTZ, farm TEXT, turbine TEXT, n BIGINT, PRIMARY KEY (farm, turbine, time)) WITH (regions = 2)");
+          "CREATE TABLE t (time TIMESTAMPTZ, farm TEXT, turbine TEXT, n BIGINT, x FLOAT8, PRIMARY KEY (farm, turbine, time)) WITH (regions = 2)");
       if (hasView) {
         run(
             "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('minute', time) AS time, turbine, sum(n) AS n FROM t GROUP BY 1, 2");
@@ -129,14 +133,20 @@ final class OpenHeirsTest {
           rows.values().removeIf(each -> each == n);
         }
         case 4 -> {
-          run("UPDATE t SET n = n + 50 WHERE n = " + n);
+          run("UPDATE t SET n = n + 50, x = x + 50 WHERE n = " + n);
           rows.replaceAll((_, each) -> each == n ? each + 50 : each);
         }
         case 5 -> {
           Key key = anyKey();
           run(
-              "ALTER TABLE t ADD unused%d TEXT; INSERT INTO t (time, farm, turbine, n) VALUES ('%s', '%d', '%d', %d)"
-                  .formatted(names++, instantOf(key.time), key.series % FARMS, key.series, n));
+              "ALTER TABLE t ADD unused%d TEXT; INSERT INTO t (time, farm, turbine, n, x) VALUES ('%s', '%d', '%d', %d, %s)"
+                  .formatted(
+                      names++,
+                      instantOf(key.time),
+                      key.series % FARMS,
+                      key.series,
+                      n,
+                      xOf(key, n)));
           rows.put(key, n);
         }
         case 6 -> expireOldRows();
@@ -214,9 +224,14 @@ final class OpenHeirsTest {
       StringBuilder lines = new StringBuilder();
       batch.forEach((key, n) ->
           lines.append(
-              "t,farm=%d,turbine=%d n=%di %d\n"
-                  .formatted(key.series % FARMS, key.series, n, key.time)));
+              "t,farm=%d,turbine=%d n=%di,x=%s %d\n"
+                  .formatted(key.series % FARMS, key.series, n, xOf(key, n), key.time)));
       return client.untilDecided(() -> client.write(DATABASE, lines.toString()));
+    }
+
+    /** Is noisy enough for its chunks to get summaries, and has exact sums. */
+    private static double xOf(Key key, long n) {
+      return n + new SplittableRandom(key.time).nextInt(1 << 20) / 0x1p20;
     }
 
     /** No row lies near the edge of the short TTL, which moves as the run goes on. */
@@ -235,6 +250,20 @@ final class OpenHeirsTest {
       if (hasView) {
         compare(database, "SELECT turbine, time, n::bigint FROM v", TURBINES, MINUTE);
       }
+      compareTotals(database, "true", _ -> true);
+      compareTotals(database, "x >= 20 AND n <> 30", n -> n >= 20 && n != 30);
+    }
+
+    /** Without a filter, it adds up whole chunks wherever totals by minute do not serve. */
+    private void compareTotals(String database, String filter, LongPredicate passes) {
+      DoubleSummaryStatistics all =
+          rows.entrySet().stream()
+              .filter(row -> passes.test(row.getValue()))
+              .collect(summarizingDouble(row -> xOf(row.getKey(), row.getValue())));
+      String query = "SELECT count(x), sum(x), min(x), max(x) FROM t WHERE " + filter;
+      assertThat(client.decide(database, query).rows().rows())
+          .as("%s after %s", query, done)
+          .containsExactly(List.of(all.getCount(), all.getSum(), all.getMin(), all.getMax()));
     }
 
     private void compare(String database, String query, int tags, long width) {

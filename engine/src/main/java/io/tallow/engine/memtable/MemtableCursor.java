@@ -126,6 +126,13 @@ final class MemtableCursor extends SeriesSource {
   }
 
   @Override
+  public long noRowUntil(long minTime) {
+    return minTime > view.extent().maxTime()
+        ? Long.MAX_VALUE
+        : Math.max(minTime, view.earliestTime(series));
+  }
+
+  @Override
   public long windowEnd(long minTime, int windowRows) {
     Samples times = load(minTime);
     int first = rows.firstAtOrAfter(minTime);

@@ -5,6 +5,7 @@ import io.tallow.engine.codec.TextCodec;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.scan.Samples;
+import io.tallow.model.scan.Summary;
 import java.util.Arrays;
 
 /** Steps forward through the entries that {@link FieldBlockWriter} wrote, and decodes them. */
@@ -84,6 +85,35 @@ final class FieldBlockReader {
     return decode(valuesStart, count, needed - first, asDigits, into, start);
   }
 
+  /** Reads the summary of an entry of doubles. Returns false if it has none. */
+  boolean readSummary(ChunkTimes chunk, Summary into) {
+    int count = moveToValues(chunk);
+    boolean isStored = StoredSummary.isAt(decoders.source);
+    if (isStored) {
+      StoredSummary.read(decoders.source, count, decoders, into);
+    }
+    return isStored;
+  }
+
+  /** Gives the same summary as its writer would have. Returns false if there can be none. */
+  boolean computeSummary(ChunkTimes chunk, Summary into) {
+    int count = moveToValues(chunk);
+    long[] values = decoders.numbers(count);
+    var _ = decodeNumbers(decoders.source, count, false, values, 0, count);
+    return into.setTo(values, 0, count);
+  }
+
+  /** Returns how many values the entry has. */
+  private int moveToValues(ChunkTimes chunk) {
+    ByteSource source = decoders.source.moveTo(block.array(), entryStart);
+    if (!sparse) {
+      return chunk.rowCount();
+    }
+    int count = source.getCount();
+    source.skip(source.getCount());
+    return count;
+  }
+
   private static int positionOf(long[] rows, int count, int row) {
     int found = Arrays.binarySearch(rows, 0, count, row);
     return found < 0 ? ~found : found;
@@ -137,6 +167,9 @@ final class FieldBlockReader {
 
   private int decodeNumbers(
       ByteSource source, int count, boolean asDigits, long[] into, int from, int to) {
+    if (kind == FieldKind.DOUBLE) {
+      StoredSummary.skip(source);
+    }
     if (asDigits) {
       return decoders.doubles.decodeDigits(source, count, into, from, to);
     } else if (kind == FieldKind.DOUBLE) {

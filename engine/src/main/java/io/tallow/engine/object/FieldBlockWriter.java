@@ -10,12 +10,14 @@ import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.scan.Samples;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one field's block of a stripe, with an entry for each chunk in which the field has values.
  *
  * <p>An entry is its length with two flags, the number of chunks passed over if {@link #SKIPS}, the
- * count and numbers of the rows that have a value if {@link #SPARSE}, and the values.
+ * count and numbers of the rows that have a value if {@link #SPARSE}, and the values. Those may
+ * begin with a {@link StoredSummary}.
  */
 final class FieldBlockWriter {
   static final int SKIPS = 1;
@@ -24,6 +26,7 @@ final class FieldBlockWriter {
 
   final ByteSink block = new ByteSink(64);
   long textBytes;
+  boolean hasSummaries;
 
   /** Of the numbers in the block. Both are NaN if one of them is. */
   double least = Double.POSITIVE_INFINITY;
@@ -41,7 +44,11 @@ final class FieldBlockWriter {
     final ByteSink entry = new ByteSink(256);
     long[] rowNumbers = {};
 
-    Encoders(Effort effort) {
+    /** Is null while the cluster's version allows no summaries. */
+    final @Nullable StoredSummary summaries;
+
+    Encoders(Effort effort, boolean storesSummaries) {
+      summaries = storesSummaries ? new StoredSummary() : null;
       integers = new IntegerEncoder(effort);
       doubles = new DoubleEncoder(integers);
     }
@@ -55,6 +62,7 @@ final class FieldBlockWriter {
   void clear() {
     block.clear();
     textBytes = 0;
+    hasSummaries = false;
     least = Double.POSITIVE_INFINITY;
     greatest = Double.NEGATIVE_INFINITY;
     nextChunk = 0;
@@ -81,10 +89,16 @@ final class FieldBlockWriter {
     }
     switch (kind) {
       case DOUBLE -> {
+        int start = entry.size();
         if (form == Digits.NONE) {
           encoders.doubles.encode(samples.numbers, from, to, entry);
         } else {
           encoders.doubles.encodeDigits(form, samples.numbers, from, to, entry);
+        }
+        if (encoders.summaries != null
+            && entry.size() - start >= StoredSummary.FEWEST_CHUNK_BYTES) {
+          encoders.summaries.insert(samples.numbers, from, to, form, encoders, start);
+          hasSummaries = true;
         }
       }
       case INTEGER -> encoders.integers.encode(samples.numbers, from, to, entry);

@@ -27,6 +27,10 @@ final class Frames {
     return sink;
   }
 
+  static void setVersion(ByteSink open, int version) {
+    open.array()[0] = (byte) version;
+  }
+
   static byte[] close(ByteSink sink) {
     FrameChecksum.append(sink);
     return sink.toArray();

@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Lays stripes out in pages, and ends them with an {@link ObjectIndex}. */
 public final class ObjectBuilder {
+  /** That of pages whose chunks may have a {@link StoredSummary}. */
+  static final int VERSION_WITH_SUMMARIES = 2;
+
   private final ByteSink page = new ByteSink(1024);
   private final List<byte[]> pages = new ArrayList<>();
   private final IntArrayList pageOffsets = IntArrayList.of(0);
@@ -37,11 +40,15 @@ public final class ObjectBuilder {
       int[] fields,
       List<ByteSink> blocks,
       StripeContents contents,
-      long stripeTextBytes) {
+      long stripeTextBytes,
+      boolean hasSummaries) {
     int[] places = new int[fields.length * 3];
     for (int block = 0; block < fields.length; block++) {
       if (page.size() == 0) {
         Frames.open(page);
+      }
+      if (hasSummaries) {
+        Frames.setVersion(page, VERSION_WITH_SUMMARIES);
       }
       places[block * 3] = pages.size();
       places[block * 3 + 1] = page.size();

@@ -1,12 +1,13 @@
 package io.tallow.engine.object;
 
 import io.tallow.engine.codec.Digits;
-import io.tallow.engine.series.RowTally;
+import io.tallow.engine.series.ChunkSink;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.scan.Samples;
+import io.tallow.model.scan.Summary;
 import java.util.Arrays;
 import java.util.List;
 
@@ -195,16 +196,31 @@ final class ObjectCursor extends SeriesSource {
   }
 
   @Override
-  public void countUnread(long minTime, long maxTime, RowTally tally) {
+  public void addWholeChunks(long minTime, long maxTime, ChunkSink sink) {
     openChunks();
     for (int chunk = chunks.firstReaching(minTime);
         chunk < chunks.count()
             && chunks.minTime(chunk) >= minTime
             && chunks.maxTime(chunk) <= maxTime
-            && !tally.isFull();
+            && sink.wants(chunks.minTime(chunk), chunks.maxTime(chunk));
         chunk++) {
+      boolean wasDecoded = false;
+      for (int field = 0; field < fieldBlocks.length; field++) {
+        Summary summary = sink.fields[field];
+        if (!choose(field, chunk)) {
+          summary.count = 0;
+        } else if (!fieldBlocks[field].readSummary(chunks, summary)) {
+          wasDecoded = true;
+          if (!fieldBlocks[field].computeSummary(chunks, summary)) {
+            return;
+          }
+        }
+      }
       chunks.choose(chunk);
-      tally.add(chunks.rowCount(), chunks.minTime(chunk), chunks.maxTime(chunk));
+      sink.rows.count = chunks.rowCount();
+      sink.rows.least = chunks.minTime(chunk);
+      sink.rows.greatest = chunks.maxTime(chunk);
+      sink.add(wasDecoded);
     }
   }
 

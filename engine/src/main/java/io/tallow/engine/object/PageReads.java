@@ -30,7 +30,8 @@ final class PageReads {
       }
       gathered.add(new Wanted(part, bytes));
     }
-    return bytes.thenApply(frame -> Frames.checked(frame, part.name(), Frames.FIRST_VERSION));
+    return bytes.thenApply(
+        frame -> Frames.checked(frame, part.name(), ObjectBuilder.VERSION_WITH_SUMMARIES));
   }
 
   void send() {

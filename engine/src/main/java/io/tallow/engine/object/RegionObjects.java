@@ -34,6 +34,11 @@ public interface RegionObjects {
     return false;
   }
 
+  /** Whether their chunks may have summaries, which also takes cluster version 6. */
+  default boolean takesChunkSummaries() {
+    return false;
+  }
+
   /** Stores an object durably under a fresh name. */
   CompletableFuture<ObjectName> write(byte[] bytes);
 }

@@ -82,10 +82,10 @@ public final class RunWriter {
   private int pieceRows;
 
   /** Takes the size at which an object ends. */
-  public RunWriter(int objectBytes, boolean hasSmallPages, Effort effort) {
-    this.hasSmallPages = hasSmallPages;
+  public RunWriter(int objectBytes, RegionObjects folder, Effort effort) {
+    hasSmallPages = folder.takesSmallPages();
     object = new ObjectBuilder(hasSmallPages);
-    encoders = new FieldBlockWriter.Encoders(effort);
+    encoders = new FieldBlockWriter.Encoders(effort, folder.takesChunkSummaries());
     this.objectBytes = objectBytes;
     this.effort = effort;
   }
@@ -284,6 +284,7 @@ public final class RunWriter {
     List<ByteSink> blocks = new ArrayList<>(List.of(seriesBlock));
     DoubleArrayList bounds = DoubleArrayList.of(Double.NaN, Double.NaN);
     long textBytes = 0;
+    boolean hasSummaries = false;
     for (int field = 0; field < fields.length; field++) {
       if (fieldBlocks[field].block.size() > 0) {
         present.add(fields[field]);
@@ -291,6 +292,7 @@ public final class RunWriter {
         bounds.add(fieldBlocks[field].least);
         bounds.add(fieldBlocks[field].greatest);
         textBytes += fieldBlocks[field].textBytes;
+        hasSummaries |= fieldBlocks[field].hasSummaries;
       }
     }
     object.addStripe(
@@ -298,7 +300,8 @@ public final class RunWriter {
         present.toIntArray(),
         blocks,
         StripeContents.of(tagHashes, bounds.toDoubleArray()),
-        textBytes);
+        textBytes,
+        hasSummaries);
     tagHashes.clear();
     for (FieldBlockWriter block : fieldBlocks) {
       block.clear();

@@ -1,7 +1,8 @@
 package io.tallow.engine.scan;
 
-import io.tallow.engine.series.RowTally;
+import io.tallow.engine.object.RunWriter;
 import io.tallow.engine.series.SeriesMerger;
+import io.tallow.model.expression.Rows;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Aggregator;
@@ -23,7 +24,7 @@ final class GroupCollector extends SeriesCollector {
   private final SeriesFeeder feeder;
   private final int[] keyTags;
   private final boolean bySeries;
-  private final boolean needsOnlyTallies;
+  private final @Nullable WholeChunks chunks;
 
   private Aggregator aggregator;
   private @Nullable FirstTagGroups percentiles;
@@ -35,16 +36,19 @@ final class GroupCollector extends SeriesCollector {
     List<Aggregate> aggregates = plan.aggregates();
     aggregator = new Aggregator(plan, columns.timeId());
     keyTags = columns.tagsIn(aggregator.plainKeys());
-    feeder = new SeriesFeeder(this, aggregates);
+    feeder = new SeriesFeeder(columns, aggregates);
     bySeries =
         ScanColumns.all(aggregator.plainKeys(), columns::readsOnlyTags)
             && ScanColumns.all(
                 aggregates, each -> each.order() == null || columns.isTime(each.order()));
-    needsOnlyTallies =
+    boolean needsOnlySummaries =
         bySeries
-            && aggregator.bucket() == null
             && columns.plan.rowFilter() == null
-            && ScanColumns.all(aggregates, columns::needsOnlyTally);
+            && ScanColumns.all(aggregates, each -> WholeChunks.serve(each, columns));
+    chunks =
+        needsOnlySummaries
+            ? new WholeChunks(columns, aggregates, aggregator.bucket(), this::addChunk)
+            : null;
   }
 
   @Override
@@ -62,18 +66,21 @@ final class GroupCollector extends SeriesCollector {
     if (!tags.areAsBefore(keyTags)) {
       groups.key = SeriesGroups.UNKNOWN;
     }
-    addCountedRows(series);
+    if (chunks != null && (aggregator.bucket() == null || chunks.chunks() > 0)) {
+      // A longer window would decode whole chunks after the partial one that it is for.
+      series.limitWindows(Math.min(series.windowRows(), RunWriter.CHUNK_ROWS));
+    }
     return true;
   }
 
   @Override
   boolean addWindow(SeriesMerger series) {
-    if (bySeries) {
-      feeder.feedWindow(series, groups);
-    } else {
-      aggregator.add(window(series).filtered());
+    Rows rows = rowsOf(series);
+    if (rows.size() > 0 && bySeries) {
+      feeder.feed(rows, groups);
+    } else if (rows.size() > 0) {
+      aggregator.add(rows);
     }
-    addCountedRows(series);
     if (percentiles != null) {
       percentiles.endWindow();
     }
@@ -81,13 +88,17 @@ final class GroupCollector extends SeriesCollector {
     return true;
   }
 
-  /** This is how a DELETE counts a year of rows. */
-  private void addCountedRows(SeriesMerger series) {
-    RowTally tally = needsOnlyTallies ? series.skipCountedRows() : null;
-    if (tally != null && tally.rows() > 0) {
-      aggregator.addCounted(groups.getAsInt(), tally.rows(), tally.first(), tally.last());
+  @Override
+  boolean addWholeChunks(SeriesMerger series) {
+    boolean hasAdded = chunks != null && chunks.step(series);
+    if (hasAdded) {
       account();
     }
+    return hasAdded;
+  }
+
+  private void addChunk(WholeChunks chunk) {
+    aggregator.addSummaries(groups.getAsInt(), chunk.rows.least, chunk.inputs);
   }
 
   /** The current series' groups in the answer. Its key is numbered only once it has a row. */

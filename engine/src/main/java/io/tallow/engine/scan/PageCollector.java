@@ -54,14 +54,14 @@ final class PageCollector extends SeriesCollector {
       stop = resumeAt(series, series.rowTimes().times[0]);
       return false;
     }
-    Rows rows = window(series).filtered();
+    Rows rows = rowsOf(series);
     if (rows.size() == 0) {
       return true;
     }
     int taken = page.add(rows, (int) (pageRows - page.size()), pageBytes);
     account();
     if (taken < rows.size()) {
-      stop = resumeAt(series, timesOf(rows)[taken]);
+      stop = resumeAt(series, columns.timesOf(rows)[taken]);
       return false;
     }
     return page.size() < limit;

@@ -7,7 +7,9 @@ import io.tallow.engine.minutes.Minutes;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -114,6 +116,10 @@ final class ScanColumns {
     return plan.table().timeColumnId();
   }
 
+  long[] timesOf(Rows rows) {
+    return ((Vector.Longs) rows.column(timeId())).values();
+  }
+
   boolean isTag(int columnId) {
     return plan.table().tagIds().contains(columnId);
   }
@@ -130,15 +136,6 @@ final class ScanColumns {
       }
     }
     return ids.toIntArray();
-  }
-
-  /** Tells whether an aggregate needs only the number of rows, or their first or last time. */
-  boolean needsOnlyTally(Aggregate aggregate) {
-    return switch (aggregate.function()) {
-      case COUNT -> aggregate.input() == null;
-      case MIN, MAX -> isTime(aggregate.input());
-      default -> false;
-    };
   }
 
   boolean readsOnlyTags(Expression expression) {

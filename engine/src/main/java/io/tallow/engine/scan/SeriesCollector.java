@@ -8,12 +8,9 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.PartnerMemos;
 import io.tallow.model.expression.Rows;
-import io.tallow.model.expression.ValueType;
-import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Samples;
-import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +27,16 @@ abstract sealed class SeriesCollector extends Collector
   private static final int TEXT_WINDOWS = 16;
 
   private static final int WORK_PER_SERIES = 24;
+  private static final int WORK_PER_STEP_OF_CHUNKS = 256;
 
   /** Whole series are handed on in batches that stay in the processor's cache. */
   static final long BATCH_BYTES = 128 << 10;
 
   final SeriesTags tags;
-  final Samples[] buffers;
-  private final double[][] doubles;
+  final Samples chosenTimes = new Samples(Samples.Holds.ONLY_TIMES);
+  private final FieldRows[] buffers;
+  private final boolean[] isRead;
+  private final @Nullable RowFilter rowFilter;
   private @Nullable PartnerMemos partnerMemos;
   private boolean isInSlice;
   private boolean isInSeries;
@@ -46,10 +46,11 @@ abstract sealed class SeriesCollector extends Collector
   SeriesCollector(ScanColumns columns, Reservation memory) {
     super(columns, memory);
     tags = new SeriesTags(columns.plan.table().tagIds());
-    buffers = new Samples[columns.fields.length];
-    doubles = new double[buffers.length][];
-    Arrays.fill(doubles, DoubleArrays.EMPTY_ARRAY);
-    Arrays.setAll(buffers, field -> Samples.of(columns.typeOf(field)));
+    buffers = new FieldRows[columns.fields.length];
+    isRead = new boolean[buffers.length];
+    Arrays.setAll(buffers, field -> new FieldRows(columns.typeOf(field)));
+    Expression filter = columns.plan.rowFilter();
+    rowFilter = filter == null ? null : new RowFilter(filter, columns);
   }
 
   /** Called before each series of a slice, and after its last. */
@@ -59,6 +60,11 @@ abstract sealed class SeriesCollector extends Collector
 
   /** Narrows the merger's current series to the times that are wanted. Returns false for none. */
   abstract boolean startSeries(SeriesMerger series);
+
+  /** Takes some of the series' next rows without a window, if it can. */
+  boolean addWholeChunks(SeriesMerger series) {
+    return false;
+  }
 
   /** Takes the merger's current window. Returns false when it has no room for more. */
   abstract boolean addWindow(SeriesMerger series);
@@ -80,9 +86,13 @@ abstract sealed class SeriesCollector extends Collector
     // Calls, such as patterns, can cost anything.
     long perStep = columns.hasCostlyCalls() ? Turn.WORK_BETWEEN_CHECKS / 4 : WORK_PER_SERIES;
     long rowsBefore;
+    long work;
     do {
       rowsBefore = series.rowCount();
-      if (isInSeries && nextWindow(series)) {
+      work = perStep;
+      if (isInSeries && addWholeChunks(series)) {
+        work += WORK_PER_STEP_OF_CHUNKS;
+      } else if (isInSeries && nextWindow(series)) {
         if (!addWindow(series)) {
           return SliceWalk.Progress.FULL;
         }
@@ -97,12 +107,13 @@ abstract sealed class SeriesCollector extends Collector
         isInSlice = false;
         return SliceWalk.Progress.DONE;
       }
-    } while (!turn.isOverAfter(perStep + (series.rowCount() - rowsBefore) * (1 + buffers.length)));
+    } while (!turn.isOverAfter(work + (series.rowCount() - rowsBefore) * (1 + buffers.length)));
     return SliceWalk.Progress.PAUSED;
   }
 
   /** Moves to the series' next window, and charges for its fields before they are decoded. */
-  final boolean nextWindow(SeriesMerger series) {
+  private boolean nextWindow(SeriesMerger series) {
+    Arrays.fill(isRead, false);
     if (windowTextBytes > 0) {
       Scratch.refund(Math.min(windowTextBytes, Scratch.used()));
       windowTextBytes = 0;
@@ -127,16 +138,27 @@ abstract sealed class SeriesCollector extends Collector
     return partnerMemos;
   }
 
-  final WindowRows window(SeriesMerger series) {
-    return new WindowRows(this, series);
+  /** Returns the rows of the merger's window that pass the plan's row filter. */
+  final Rows rowsOf(SeriesMerger series) {
+    WindowRows window = new WindowRows(this, series);
+    return rowFilter == null ? window : rowFilter.apply(window);
   }
 
-  /** Reads a field of the window into its buffer. Texts stay charged until the next window. */
-  final Samples read(SeriesMerger series, int field) {
-    Samples samples = buffers[field];
+  /** Returns a field of the window, which is decoded at the first call. */
+  final FieldRows read(SeriesMerger series, int field) {
+    if (!isRead[field]) {
+      decode(series, field, buffers[field].samples);
+      buffers[field].belongTo(series.rowTimes());
+      isRead[field] = true;
+    }
+    return buffers[field];
+  }
+
+  /** Texts stay charged until the next window. */
+  private void decode(SeriesMerger series, int field, Samples samples) {
     if (samples.holds != Samples.Holds.TEXTS) {
       series.read(field, samples);
-      return samples;
+      return;
     }
     long before = Scratch.used();
     series.read(field, samples);
@@ -144,19 +166,6 @@ abstract sealed class SeriesCollector extends Collector
     // Those that a newer source has replaced are gone.
     Scratch.refund(Math.max(0, Scratch.used() - before - mostBytesOf(samples)));
     windowTextBytes += Scratch.used() - before;
-    return samples;
-  }
-
-  /**
-   * Returns a field's buffer as a vector. A new array each time would make collections frequent.
-   */
-  final Vector vectorOf(int field) {
-    Samples samples = buffers[field];
-    if (columns.typeOf(field).storage() != ValueType.Storage.DOUBLES) {
-      return samples.toVector(columns.typeOf(field), null);
-    }
-    doubles[field] = DoubleArrays.grow(doubles[field], samples.size, 0);
-    return samples.toDoubles(doubles[field], null);
   }
 
   private static long mostBytesOf(Samples texts) {
@@ -165,9 +174,5 @@ abstract sealed class SeriesCollector extends Collector
       bytes += BYTES_PER_CELL + 2L * texts.texts[i].length();
     }
     return bytes;
-  }
-
-  final long[] timesOf(Rows rows) {
-    return ((Vector.Longs) rows.column(columns.timeId())).values();
   }
 }

@@ -81,7 +81,7 @@ final class TopRowsCollector extends SeriesCollector {
 
   @Override
   boolean addWindow(SeriesMerger series) {
-    add(window(series).filtered());
+    add(rowsOf(series));
     return true;
   }
 

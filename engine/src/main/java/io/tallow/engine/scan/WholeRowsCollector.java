@@ -50,7 +50,7 @@ final class WholeRowsCollector extends SeriesCollector {
 
   @Override
   boolean addWindow(SeriesMerger series) {
-    Rows window = window(series).filtered();
+    Rows window = rowsOf(series);
     if (window.size() > 0) {
       if (!seriesHasRows) {
         seriesHasRows = true;

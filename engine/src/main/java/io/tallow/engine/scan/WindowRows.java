@@ -1,52 +1,93 @@
 package io.tallow.engine.scan;
 
 import io.tallow.engine.series.SeriesMerger;
-import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.PartnerMemos;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
-import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.scan.Samples;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One window of one series as rows with nulls, for expressions. Columns are read on demand. */
+/**
+ * One window of one series, or some of its rows. Fields are read on demand. All that it returns
+ * shares arrays that the next window fills again, so callers copy what they keep.
+ */
 final class WindowRows implements Rows {
-  private final ScanColumns columns;
-  private final SeriesMerger series;
-  private final SeriesTags tags;
   private final SeriesCollector collector;
-  private final @Nullable Vector[] fields;
+  private final SeriesMerger series;
+  private final int @Nullable [] chosen;
+  private final int size;
+  private @Nullable Vector @Nullable [] vectors;
+  private @Nullable Samples times;
 
   WindowRows(SeriesCollector collector, SeriesMerger series) {
+    this(collector, series, null, series.rowTimes().size);
+  }
+
+  private WindowRows(
+      SeriesCollector collector, SeriesMerger series, int @Nullable [] chosen, int size) {
     this.collector = collector;
     this.series = series;
-    columns = collector.columns;
-    tags = collector.tags;
-    fields = new Vector[collector.buffers.length];
+    this.chosen = chosen;
+    this.size = size;
+  }
+
+  /** Returns so many listed rows of the whole window, which must not be used after that. */
+  WindowRows only(int[] rows, int count) {
+    return count == size ? this : new WindowRows(collector, series, rows, count);
   }
 
   @Override
   public int size() {
-    return series.rowTimes().size;
+    return size;
   }
 
-  /** Vectors share arrays that the next window fills again, so callers copy what they keep. */
+  /** Returns a field over the whole window. */
+  FieldRows field(int field) {
+    return collector.read(series, field);
+  }
+
+  Samples times() {
+    if (times == null) {
+      times = chosen == null ? series.rowTimes() : collector.chosenTimes;
+      if (chosen != null) {
+        times.reserve(size);
+        times.size = size;
+        FieldRows.gather(series.rowTimes().times, chosen, size, times.times);
+      }
+    }
+    return times;
+  }
+
+  /** Returns a field's samples in these rows, or null if it takes a vector to find them. */
+  @Nullable Samples samples(int field, Samples spareNumbers) {
+    FieldRows all = field(field);
+    if (chosen == null) {
+      return all.samples;
+    } else if (all.samples.holds == Samples.Holds.TEXTS) {
+      return null;
+    }
+    all.samplesOf(chosen, size, spareNumbers);
+    return spareNumbers;
+  }
+
   @Override
   public Vector column(int id) {
-    if (id == columns.timeId()) {
-      return new Vector.Longs(series.rowTimes().times, null, size());
+    if (id == collector.columns.timeId()) {
+      return new Vector.Longs(times().times, null, size);
     }
-    int field = columns.fieldOf(id);
+    int field = collector.columns.fieldOf(id);
     if (field < 0) {
-      return tag(id, size());
+      return tag(id, size);
     }
-    Vector vector = fields[field];
+    if (vectors == null) {
+      vectors = new Vector[collector.columns.fields.length];
+    }
+    Vector vector = vectors[field];
     if (vector == null) {
-      vector = aligned(collector.read(series, field), field);
-      fields[field] = vector;
+      vector = field(field).vector(chosen, size);
+      vectors[field] = vector;
     }
     return vector;
   }
@@ -57,12 +98,14 @@ final class WindowRows implements Rows {
   }
 
   private Vector tag(int id, int count) {
-    return new Expression.Constant(ValueType.TEXT, null, tags.column(id).values()[0]).repeat(count);
+    String value = collector.tags.column(id).values()[0];
+    return new Expression.Constant(ValueType.TEXT, null, value).repeat(count);
   }
 
   @Override
   public Rows subset(int[] rows) {
-    return rows.length == size()
+    ScanColumns columns = collector.columns;
+    return rows.length == size
         ? this
         : Rows.of(
             rows.length,
@@ -70,39 +113,5 @@ final class WindowRows implements Rows {
                 id != columns.timeId() && columns.fieldOf(id) < 0
                     ? tag(id, rows.length)
                     : column(id).take(rows));
-  }
-
-  /** Returns the rows that pass the plan's row filter. */
-  Rows filtered() {
-    Expression filter = columns.plan.rowFilter();
-    return filter == null ? this : Evaluator.filter(filter, this);
-  }
-
-  private Vector aligned(Samples samples, int field) {
-    ValueType type = columns.typeOf(field);
-    Vector present = collector.vectorOf(field);
-    int size = size();
-    if (samples.size == size) {
-      return present;
-    }
-    long[] rowTimes = series.rowTimes().times;
-    if (samples.size == 0) {
-      return Expression.Constant.nullOf(type).repeat(size);
-    }
-    // A field is mostly missing from only a few rows, or for long, so whole stretches are copied.
-
-    VectorBuilder all = new VectorBuilder(type, size);
-    for (int next = 0; all.size() < size; ) {
-      int row = all.size();
-      if (next == samples.size || rowTimes[row] != samples.times[next]) {
-        all.addNull();
-      } else {
-        int left = samples.size - next;
-        int same = Arrays.mismatch(rowTimes, row, row + left, samples.times, next, samples.size);
-        all.addRange(present, next, same < 0 ? left : same);
-        next += same < 0 ? left : same;
-      }
-    }
-    return all.build();
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * An object's rows without what its {@link Mask}s hide. Every reader of such an object gets this.
@@ -115,10 +116,14 @@ public final class MaskedSource extends SeriesSource {
   }
 
   @Override
-  public void countUnread(long minTime, long maxTime, RowTally tally) {
-    if (hidden.stream().noneMatch(each -> each.mask.hidesRows())) {
-      object.countUnread(minTime, maxTime, tally);
+  public void addWholeChunks(long minTime, long maxTime, ChunkSink sink) {
+    if (hidden.stream().noneMatch(this::concernsSelection)) {
+      object.addWholeChunks(minTime, maxTime, sink);
     }
+  }
+
+  private boolean concernsSelection(Hidden each) {
+    return IntStream.range(ROW_TIMES, fields.length).anyMatch(field -> concerns(each, field));
   }
 
   @Override

@@ -59,6 +59,10 @@ public final class SeriesMerger {
     windowRows = Math.clamp(rows, FEWEST_WINDOW_ROWS, MOST_WINDOW_ROWS);
   }
 
+  public int windowRows() {
+    return windowRows;
+  }
+
   public Selection selection() {
     return selection;
   }
@@ -117,13 +121,13 @@ public final class SeriesMerger {
   }
 
   /**
-   * Steps over the current series' next rows, as long as only one source has any and it can count
-   * them unread. No other source can then repeat one of them.
+   * Hands on the current series' next chunks in place of windows, as long as only one source has
+   * rows at their times. No other source can then repeat or replace one of their rows.
    */
-  public RowTally skipCountedRows() {
-    RowTally tally = new RowTally();
-    for (int before = -1; windowsLeft && tally.rows() > before; ) {
-      before = tally.rows();
+  public void addWholeChunks(ChunkSink sink) {
+    long decodedBefore = sink.rowsDecoded();
+    for (long before = -1; windowsLeft && sink.chunks() > before; ) {
+      before = sink.chunks();
       int earliest = 0;
       long first = Long.MAX_VALUE;
       long second = Long.MAX_VALUE;
@@ -134,14 +138,14 @@ public final class SeriesMerger {
         first = Math.min(first, next);
       }
       if (first < second) {
-        current[earliest].countUnread(nextWindowStart, Math.min(lastTime, second - 1), tally);
+        current[earliest].addWholeChunks(nextWindowStart, Math.min(lastTime, second - 1), sink);
       }
-      if (tally.rows() > before) {
-        windowsLeft = tally.last() < lastTime;
-        nextWindowStart = tally.last() + 1;
+      if (sink.chunks() > before) {
+        windowsLeft = sink.lastTime() < lastTime;
+        nextWindowStart = sink.lastTime() + 1;
       }
     }
-    return tally;
+    rowCount += sink.rowsDecoded() - decodedBefore;
   }
 
   /** Moves to the current series' next window that has rows. */

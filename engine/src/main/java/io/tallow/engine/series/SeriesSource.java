@@ -52,8 +52,8 @@ public abstract class SeriesSource {
     return mayHold(minTime, Long.MAX_VALUE) ? minTime : Long.MAX_VALUE;
   }
 
-  /** Counts the first of the rows between two times, as far as that needs no decoding. */
-  public void countUnread(long minTime, long maxTime, RowTally tally) {}
+  /** Hands on its first chunks from a time on, for as long as they end by another time. */
+  public void addWholeChunks(long minTime, long maxTime, ChunkSink sink) {}
 
   /** Tells an object from a memtable. */
   public abstract boolean isStored();

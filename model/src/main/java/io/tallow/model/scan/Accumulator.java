@@ -71,12 +71,17 @@ abstract sealed class Accumulator
   /** Adds a range of at least one sample, whose times are ascending, to one group. */
   abstract void add(int group, Samples samples, int from, int to);
 
+  /** Adds the summary of at least one value, if summaries {@linkplain Summary#serves serve} it. */
+  void add(int group, Summary summary) {
+    throw new IllegalStateException(aggregate.function() + " needs the values");
+  }
+
   /** Adds a group of another state, which has counted something. */
   abstract void merge(int group, ScanResult.State other, int otherGroup);
 
   abstract void finish(ScanResult.State state, int group, VectorBuilder results);
 
-  final void add(int[] groupOfRow, Rows rows) {
+  void add(int[] groupOfRow, Rows rows) {
     Expression input = aggregate.input();
     Expression order = aggregate.order();
     Vector values = Evaluator.evaluate(input == null ? Expression.Constant.TRUE : input, rows);

@@ -159,28 +159,14 @@ public final class Aggregator {
     }
   }
 
-  /** Adds the inputs of each aggregate from a time on. They all lie in that time's bucket. */
-  public void addWithinBucket(int key, long from, Samples[] inputs, int[] firsts) {
-    int group = groups.numberOf(key, bucket == null ? 0 : bucket.floor(from));
+  /** Adds rows that all lie in one time's bucket, by a summary of each aggregate's inputs. */
+  public void addSummaries(int key, long time, Summary[] inputs) {
+    int group = groups.numberOf(key, bucket == null ? 0 : bucket.floor(time));
     reserve();
     for (int i = 0; i < accumulators.length; i++) {
-      if (firsts[i] < inputs[i].size) {
-        accumulators[i].add(group, inputs[i], firsts[i], inputs[i].size);
+      if (inputs[i].count > 0) {
+        accumulators[i].add(group, inputs[i]);
       }
-    }
-  }
-
-  /**
-   * Adds rows by their number and span, for a plan with no bucket and only count(*), min(time) or
-   * max(time).
-   */
-  public void addCounted(int key, int rows, long firstTime, long lastTime) {
-    int group = groups.numberOf(key, 0);
-    reserve();
-    Samples ends = new Samples(Samples.Holds.NUMBERS);
-    ends.numbers = new long[] {firstTime, lastTime};
-    for (Accumulator accumulator : accumulators) {
-      accumulator.add(group, ends, 0, accumulator instanceof CountAccumulator ? rows : 2);
     }
   }
 

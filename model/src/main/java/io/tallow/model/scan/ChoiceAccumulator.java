@@ -44,6 +44,11 @@ final class ChoiceAccumulator extends Accumulator {
   }
 
   @Override
+  void add(int group, Summary summary) {
+    offer(group, 0, direction > 0 ? summary.greatest : summary.least, null);
+  }
+
+  @Override
   void add(int[] groupOfRow, Vector values, @Nullable Vector times) {
     if (!(times instanceof Vector.Longs order)) {
       super.add(groupOfRow, values, times);

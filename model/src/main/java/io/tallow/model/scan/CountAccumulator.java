@@ -1,5 +1,6 @@
 package io.tallow.model.scan;
 
+import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,23 @@ final class CountAccumulator extends Accumulator {
   @Override
   void add(int group, Samples samples, int from, int to) {
     cells[group] += to - from;
+  }
+
+  @Override
+  void add(int group, Summary summary) {
+    cells[group] += summary.count;
+  }
+
+  @Override
+  void add(int[] groupOfRow, Rows rows) {
+    if (aggregate.input() != null) {
+      super.add(groupOfRow, rows);
+      return;
+    }
+    long[] own = cells;
+    for (int group : groupOfRow) {
+      own[group]++;
+    }
   }
 
   @Override

@@ -12,13 +12,13 @@ final class DoubleSumAccumulator extends Accumulator {
    */
   private static final long OVERFLOWN = 0x7ff8_0000_0000_0001L;
 
+  private static final int ROWS_TO_JUDGE_BY = 32;
+
   DoubleSumAccumulator(Aggregate aggregate) {
     super(aggregate, 2);
   }
 
-  @Override
-  void add(int group, Samples samples, int from, int to) {
-    long[] numbers = samples.numbers;
+  static double sumOf(long[] numbers, int from, int to) {
     // Two sums, so that each addition need not wait for the one before.
     double even = toDouble(numbers[from]);
     double odd = -0.0;
@@ -27,7 +27,18 @@ final class DoubleSumAccumulator extends Accumulator {
       odd += toDouble(numbers[index]);
       even += toDouble(numbers[index + 1]);
     }
-    double sum = even + (index < to ? odd + toDouble(numbers[index]) : odd);
+    return even + (index < to ? odd + toDouble(numbers[index]) : odd);
+  }
+
+  @Override
+  void add(int group, Summary summary) {
+    add(group, summary.count, summary.sum);
+  }
+
+  @Override
+  void add(int group, Samples samples, int from, int to) {
+    long[] numbers = samples.numbers;
+    double sum = sumOf(numbers, from, to);
     if (Double.isFinite(sum)) {
       add(group, to - from, sum);
       return;
@@ -41,6 +52,10 @@ final class DoubleSumAccumulator extends Accumulator {
   void add(int[] groupOfRow, Vector values, @Nullable Vector times) {
     double[] doubles = ((Vector.Doubles) values).values();
     boolean[] nulls = values.nulls();
+    if (changeOften(groupOfRow)) {
+      addEach(groupOfRow, doubles, nulls);
+      return;
+    }
     for (int from = 0, to = 0; from < groupOfRow.length; from = to) {
       // Neighbouring rows mostly share their group, whose sum then stays in a register.
       int group = groupOfRow[from];
@@ -60,6 +75,32 @@ final class DoubleSumAccumulator extends Accumulator {
       for (int row = from; row < to; row++) {
         if (nulls == null || !nulls[row]) {
           addValue(group, doubles[row]);
+        }
+      }
+    }
+  }
+
+  /** Looking for the end of each run would then mispredict a branch for most rows. */
+  private static boolean changeOften(int[] groupOfRow) {
+    int changes = 0;
+    for (int i = 1; i < ROWS_TO_JUDGE_BY && groupOfRow.length >= ROWS_TO_JUDGE_BY; i++) {
+      int row = i * (groupOfRow.length / ROWS_TO_JUDGE_BY);
+      changes += groupOfRow[row] == groupOfRow[row - 1] ? 0 : 1;
+    }
+    return changes > ROWS_TO_JUDGE_BY / 8;
+  }
+
+  private void addEach(int[] groupOfRow, double[] doubles, boolean @Nullable [] nulls) {
+    long[] own = cells;
+    for (int row = 0; row < groupOfRow.length; row++) {
+      if (nulls == null || !nulls[row]) {
+        int cell = groupOfRow[row] * 2;
+        double total = toDouble(own[cell + 1]) + doubles[row];
+        if (own[cell] > 0 && Double.isFinite(total)) {
+          own[cell]++;
+          own[cell + 1] = toBits(total);
+        } else {
+          addValue(groupOfRow[row], doubles[row]);
         }
       }
     }

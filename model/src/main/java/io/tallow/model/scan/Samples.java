@@ -155,11 +155,7 @@ public final class Samples {
     if (type.storage() == ValueType.Storage.LONGS) {
       return new Vector.Longs(numbers, nulls, size);
     }
-    return toDoubles(new double[size], nulls);
-  }
-
-  /** Returns the values as a vector in an array that has room for them. */
-  public Vector toDoubles(double[] doubles, boolean @Nullable [] nulls) {
+    double[] doubles = new double[size];
     long[] bits = numbers;
     for (int row = 0, count = size; row < count; row++) {
       doubles[row] = Double.longBitsToDouble(bits[row]);

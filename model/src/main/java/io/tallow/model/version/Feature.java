@@ -20,6 +20,9 @@ public enum Feature {
   /** Objects have pages of 8 KB, for which 0.5.1 sets too few keys aside in its cache. */
   SMALL_PAGES(6),
 
+  /** A large chunk of doubles is stored with its sum and its bounds. */
+  CHUNK_SUMMARIES(6),
+
   /** A table records that it took its TTL from its database. */
   INHERITED_TTL(6),
 

@@ -29,6 +29,7 @@ public final class RegionFolder implements RegionObjects {
   private Placement rewritePlacement;
   private boolean rewriteFreesRoom;
   private volatile boolean takesSmallPages;
+  private volatile boolean takesChunkSummaries;
   private @Nullable ObjectName manifest;
   private final Map<ObjectName, CompletableFuture<?>> puts = new TreeMap<>();
   private long nextSequence;
@@ -74,6 +75,7 @@ public final class RegionFolder implements RegionObjects {
   public long beginRewrite(boolean onlyFreesRoom) {
     rewriteFreesRoom = onlyFreesRoom;
     takesSmallPages = services.coordinator().isOn(Feature.SMALL_PAGES);
+    takesChunkSummaries = services.coordinator().isOn(Feature.CHUNK_SUMMARIES);
     rewritePlacement = placement;
     firstOfRewrite = nextSequence;
     return placement.version();
@@ -135,6 +137,11 @@ public final class RegionFolder implements RegionObjects {
   @Override
   public boolean takesSmallPages() {
     return takesSmallPages;
+  }
+
+  @Override
+  public boolean takesChunkSummaries() {
+    return takesChunkSummaries;
   }
 
   @Override

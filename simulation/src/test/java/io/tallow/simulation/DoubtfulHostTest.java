@@ -274,6 +274,23 @@ final class DoubtfulHostTest {
     assertThat(leaders).hasSizeBetween(2, 4);
   }
 
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void aLeaderThatReachesOnlyVotersHoldsNoFailoverUp(long seed) {
+    stage = onSevenHosts(seed);
+    long lease = stage.state().node(STORAGE).lease();
+    Machine leader = stage.leader();
+
+    Stream.of(Role.DISK, Role.STORAGE, Role.GATEWAY)
+        .forEach(role -> stage.cut(List.of(leader), role));
+    stage.cluster.onHost(DOUBTED).forEach(Machine::losePower);
+    stage.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(stage.state().regions().countOwnedBy(lease)).isZero();
+    stage.awaitService();
+    assertThat(stage.results("failover")).hasSize(1);
+  }
+
   @Test
   void leadershipSlowsDownWhenLeadingIsWhatCutsAHostOff() {
     assertThat(cutOffEachLeaderForFiveMinutes()).hasSizeBetween(2, 10);

@@ -41,6 +41,9 @@ final class CellReports {
 
   private static final int MOST_KEPT = 128;
 
+  /** Where more are late now and then, that is usual, and singles none of them out. */
+  private static final int MOST_KEPT_FOR_LATENESS = 12;
+
   private final Term term;
   private final ClusterState committed;
   private final Health health;
@@ -96,9 +99,13 @@ final class CellReports {
 
   /** Has the leader probe a node for some time, unless it has its hands full of such nodes. */
   void keep(@Nullable NodeWatch node) {
+    keep(node, MOST_KEPT);
+  }
+
+  private void keep(@Nullable NodeWatch node, int most) {
     if (node != null
         && !health.seemsLinkFull()
-        && (keptUntil.size() < MOST_KEPT || keptUntil.containsKey(node))) {
+        && (keptUntil.size() < most || keptUntil.containsKey(node))) {
       keptUntil.put(node, health.now + KEEP);
       prober.takeBack(node);
     }
@@ -279,7 +286,7 @@ final class CellReports {
         if (node != null) {
           doubt(node, MILLISECONDS.toNanos(late.millis()));
           if (late.millis() > 0) {
-            keep(node);
+            keep(node, MOST_KEPT_FOR_LATENESS);
           }
         }
       }
@@ -298,6 +305,9 @@ final class CellReports {
       boolean isOutOfReach = false;
       for (int i = unvouched.nextClearBit(0); i < sent.names().size(); ) {
         NodeWatch node = find(sent, i);
+        if (node != null && !node.isDelegated && hasNothingToAdd(node) && mayDelegate(node)) {
+          prober.handBack(node);
+        }
         if (node != null && node.isDelegated) {
           // One late deputy must not put off the verdicts on its whole cell.
           node.host.lately.note(fewAreLate ? 0 : health.now - dueAt, health.now);
@@ -311,6 +321,16 @@ final class CellReports {
       if (isOutOfReach) {
         watches().toList().forEach(CellReports.this::keep);
       }
+    }
+
+    /** The deputy's next news of the node may be seconds away, so its last answer must do. */
+    boolean hasNothingToAdd(NodeWatch node) {
+      Probe.Reply reply = node.reply;
+      return reply != null
+          && !node.isTakenBack
+          && health.isUp(node)
+          && reply.healthy()
+          && reply.complaints().isEmpty();
     }
 
     /**

@@ -6,6 +6,8 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.model.version.Feature;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
+import io.tallow.model.Backoff;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,8 +30,18 @@ public final class Deputies {
   /** Gateways belong to no cell, and share the deputies of so many. */
   private static final int CELLS_WITH_GATEWAYS = 8;
 
-  /** How long a node that failed as a deputy goes last, and a stand-in keeps the role. */
+  /** How often a cell looks for its first choice. */
   private static final long TENURE = 30 * Health.SECOND;
+
+  /** How long a node that failed as a deputy goes last. Each change costs a cell's handshakes. */
+  private static final Backoff DISFAVOUR =
+      Backoff.doubling(Duration.ofNanos(TENURE), Duration.ofMinutes(15));
+
+  private record Failure(long at, int inARow) {
+    long countsUntil() {
+      return at + DISFAVOUR.after(inARow).toNanos();
+    }
+  }
 
   private static final class Seat {
     @Nullable NodeIdentity holder;
@@ -40,7 +52,7 @@ public final class Deputies {
   private final Health health;
   private final CoordinatorConfig config;
   private final List<Seat> seats = new ArrayList<>();
-  private final Map<String, Long> passedOverAt = new HashMap<>();
+  private final Map<String, Failure> failures = new HashMap<>();
 
   Deputies(ClusterState committed, Health health, CoordinatorConfig config) {
     this.committed = committed;
@@ -66,10 +78,12 @@ public final class Deputies {
 
   /** Has another node take over from a deputy that did not do its job in time. */
   public void passOver(String deputy) {
-    passedOverAt.put(deputy, health.now);
     for (int cell = 0; cell < seats.size(); cell++) {
       NodeIdentity holder = ofCell(cell);
       if (holder != null && holder.name().equals(deputy)) {
+        Failure last = failures.get(deputy);
+        int before = last == null ? 0 : last.inARow() - (health.now < last.countsUntil() ? 1 : 0);
+        failures.put(deputy, new Failure(health.now, before + 1));
         choose(cell);
       }
     }
@@ -82,7 +96,7 @@ public final class Deputies {
     return areOfUse && Feature.DEPUTIES.isOn(committed.version()) ? cells : 0;
   }
 
-  /** Replaces the deputies that are late, impaired or leaving. */
+  /** Replaces the deputies that are given up, impaired or leaving. */
   void review() {
     int cells = countCells();
     while (seats.size() > cells) {
@@ -91,11 +105,13 @@ public final class Deputies {
     while (seats.size() < cells) {
       seats.add(new Seat());
     }
-    passedOverAt.values().removeIf(time -> health.now - time > TENURE);
+    failures.values().removeIf(last -> health.now - last.countsUntil() > 4 * TENURE);
     for (int cell = 0; cell < cells; cell++) {
       Seat seat = seats.get(cell);
       long age = health.now - seat.chosenAt;
-      if (seat.holder == null ? age > Health.SECOND : age > TENURE || !stays(seat.holder, cell)) {
+      if (seat.holder != null && !stays(seat.holder, cell)) {
+        passOver(seat.holder.name());
+      } else if (age > (seat.holder == null ? Health.SECOND : TENURE)) {
         choose(cell);
       }
     }
@@ -106,12 +122,16 @@ public final class Deputies {
     return node != null && node.identity().equals(holder) && node.cell() == cell && isFit(node);
   }
 
+  /**
+   * Lateness alone unseats nobody. A new deputy is late with its cell's handshakes, and so would be
+   * the next. A verdict allows for the pauses that are usual.
+   */
   private boolean isFit(Node disk) {
     NodeWatch watch = health.find(disk.name());
     return watch != null
         && !disk.draining()
         && disk.identity().address().port() != 0
-        && (health.isUp(watch) || (health.seemsLinkFull() && !watch.gone))
+        && !watch.gone
         && !watch.finding.verdict().isWorseThan(HealthState.SUSPECT);
   }
 
@@ -121,13 +141,14 @@ public final class Deputies {
         committed.nodes(Role.COORDINATOR).stream()
             .map(node -> node.identity().host())
             .collect(Collectors.toSet());
+    Seat seat = seats.get(cell);
+    NodeIdentity holder = seat.holder;
     Comparator<NodeIdentity> rank =
-        Comparator.<NodeIdentity>comparingLong(
-                disk -> passedOverAt.getOrDefault(disk.name(), Health.NEVER))
-            .thenComparing(this::isInDoubt)
+        Comparator.<NodeIdentity, Boolean>comparing(disk -> !disk.equals(holder) && isLate(disk))
+            .thenComparingLong(this::failedAt)
+            .thenComparing(disk -> !disk.equals(holder) && isInDoubt(disk))
             .thenComparing(disk -> votersHosts.contains(disk.host()))
             .thenComparingInt(Deputies::lot);
-    Seat seat = seats.get(cell);
     seat.chosenAt = health.now;
     seat.holder =
         committed.sites().inCell(cell, Role.DISK).stream()
@@ -135,6 +156,16 @@ public final class Deputies {
             .map(Node::identity)
             .min(rank)
             .orElse(null);
+  }
+
+  private long failedAt(NodeIdentity disk) {
+    Failure last = failures.get(disk.name());
+    return last == null || health.now >= last.countsUntil() ? Health.NEVER : last.at();
+  }
+
+  private boolean isLate(NodeIdentity disk) {
+    NodeWatch watch = health.find(disk.name());
+    return watch == null || !health.isUp(watch);
   }
 
   private boolean isInDoubt(NodeIdentity disk) {

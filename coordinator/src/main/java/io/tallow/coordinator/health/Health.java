@@ -308,7 +308,8 @@ final class Health {
     return count > all.length ? 0 : all[all.length - count];
   }
 
-  private void showedLife(NodeWatch node, long hold) {
+  /** The node's next sign of life is due after {@code hold}. */
+  void showedLife(NodeWatch node, long hold) {
     HostWatch host = hostOf(node);
     long pause = now - node.silentFrom;
     // A longer one was an outage, and must not delay the verdict on the next.

@@ -20,16 +20,25 @@ import org.jspecify.annotations.Nullable;
  * <p>Whether a node that answers should get work is for {@link Fitness} to say.
  */
 public final class Liveness {
+  private static final long BUSY_GAP = Health.SECOND / 1000;
+  private static final long BUSY_BURST = 200 * BUSY_GAP;
+
+  /** A report must be answered before its call ends, after a second. */
+  private static final long LONGEST_BUSY_BACKLOG = BUSY_BURST + 700 * BUSY_GAP;
+
   final Health health;
   private final Loop loop;
   private final long firstIdOfTerm;
   private long reviewedAt;
+  private long busyAt;
+  private long busyBacklog;
   private Duration unwatchedBeforeTerm = Duration.ZERO;
 
   public Liveness(Loop loop, ClusterState state, CoordinatorConfig config) {
     this.loop = loop;
     health = new Health(config.silence());
     reviewedAt = loop.nanoTime();
+    busyAt = reviewedAt;
     firstIdOfTerm = state.nextId();
   }
 
@@ -134,12 +143,21 @@ public final class Liveness {
     health.lostLease(node, reason);
   }
 
-  /** Hears from a process whose loop is too busy to answer. */
-  public void busy(String node, long bootId) {
+  /**
+   * Hears from a process whose loop is too busy to answer, and returns how long to keep the reply.
+   * The node reports again only after the reply, and counts as alive until then. So thousands of
+   * busy nodes report less often, and do not fill the leader's link.
+   */
+  public Duration busy(String node, long bootId) {
+    long now = loop.nanoTime();
+    busyBacklog = Math.clamp(busyBacklog - (now - busyAt), 0, LONGEST_BUSY_BACKLOG) + BUSY_GAP;
+    busyAt = now;
+    long hold = Math.max(0, busyBacklog - BUSY_BURST);
     NodeWatch watch = health.find(node);
     if (watch != null && watch.identity.bootId() == bootId) {
-      health.seen(node);
+      health.showedLife(watch, hold);
     }
+    return Duration.ofNanos(hold);
   }
 
   NodeWatch watch(Lease lease) {

@@ -219,6 +219,15 @@ public final class Prober {
     }
   }
 
+  /** Leaves a node that has answered the leader to its deputy again. */
+  void handBack(NodeWatch watch) {
+    Line line = lines.get(watch.identity.name());
+    if (line != null) {
+      line.probes++;
+      watch.isDelegated = true;
+    }
+  }
+
   /** Returns the probe that a deputy passes on to these members. */
   Probe probeForCell(NodeIdentity deputy, List<NodeWatch> members) {
     int nodesOnHost = members.stream().mapToInt(node -> node.host.nodes.size()).min().orElse(1);

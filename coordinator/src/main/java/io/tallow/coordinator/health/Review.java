@@ -127,6 +127,10 @@ final class Review {
           health.strained ? health.patience : Math.clamp(forOne, health.silence, health.patience);
       Finding ofHost =
           judge(host, host.nodes.size() > 1 ? Math.max(allowed, health.hostSilence) : limit);
+      if (host.isCrowded && host.nodes.size() > 1) {
+        // The JVM's own pauses stop the pulse too, and take longer on a share of a core.
+        limit = Math.clamp(TIMES_THE_USUAL * health.silence, limit, health.patience);
+      }
       // Nodes that fell silent together were last heard up to one probe apart.
       boolean anySilent = false;
       for (NodeWatch node : host.nodes) {

@@ -163,8 +163,12 @@ public final class Succession {
     boolean hasWork =
         wasJustFullOfWork() || liveness.health.ownLink.wasFilledByOrders(liveness.health.now);
     boolean isExcused = hasWork && own.verdict() == HealthState.SLOW;
-    boolean isCutOff = own.verdict() == HealthState.CUT_OFF && !liveness.seemsLinkFull();
+    boolean isStranded = term.environment().network().isStranded();
+    boolean isCutOff =
+        isStranded || (own.verdict() == HealthState.CUT_OFF && !liveness.seemsLinkFull());
     periodsCutOff = isCutOff ? periodsCutOff + 1 : 0;
+    // No fence gets through, and a follower has shown that it is not cut from the same nodes.
+    Duration cutFor = PERIOD.multipliedBy(periodsCutOff).plus(isStranded ? USUAL_CUT : Duration.ZERO);
     if (periodsCutOff == 0 && term.nanoTime() - startedAt > STAY_AFTER_RELAPSE.toNanos()) {
       cutAfterReturn = USUAL_CUT;
     }
@@ -174,9 +178,9 @@ public final class Succession {
     if (node != null && node.draining()) {
       // It is about to be stopped, and a hand-over is quicker than an election.
       handOver(HealthState.SLOW, "it is draining");
-    } else if (PERIOD.multipliedBy(periodsCutOff).compareTo(bearableCut()) > 0
+    } else if (cutFor.compareTo(bearableCut()) > 0
         || (servesLate && !handOversHaveNotHelped() && !isExcused)) {
-      handOver(HealthState.PROBATION, own.reason())
+      handOver(HealthState.PROBATION, isStranded ? "it reaches only voters" : own.reason())
           .ifPresent(successor -> {
             last.borneCut = bearableCut();
             last.successor = successor.identity();

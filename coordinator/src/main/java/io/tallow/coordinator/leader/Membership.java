@@ -176,8 +176,10 @@ final class Membership implements Prober.Listener {
   }
 
   CompletableFuture<Done> busy(CoordinatorRequest.Busy report) {
-    workspace.liveness().busy(report.node(), report.bootId());
-    return CompletableFuture.completedFuture(Done.DONE);
+    Duration hold = workspace.liveness().busy(report.node(), report.bootId());
+    return hold.isZero()
+        ? CompletableFuture.completedFuture(Done.DONE)
+        : workspace.term().environment().loop().sleep(hold).thenApply(_ -> Done.DONE);
   }
 
   /** Revokes a lease and starts its failover, in one entry, so that no region is ever orphaned. */

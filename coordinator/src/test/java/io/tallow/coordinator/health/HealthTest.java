@@ -51,6 +51,16 @@ class HealthTest {
   }
 
   @Test
+  void aProcessWithAShareOfACoreMayPauseForLongerButItsHostMayNot() {
+    Stream.of("s2", "d2", "s3", "d3").forEach(n -> cores.put(n, new Probe.Cores(20, 40, 20, 0)));
+    run(1000);
+    silent.addAll(List.of("s2", "s3", "d3"));
+
+    assertThat(millisUntil("s3", HealthState.DEAD)).isBetween(500, 600);
+    assertThat(millisUntil("s2", HealthState.DEAD)).isBetween(2000, 2500);
+  }
+
+  @Test
   void aSilentNodeIsGivenUpSoonWhenTwoOfItsNeighboursHaveJustEnded() {
     silent.addAll(List.of("s2", "d2", "s3", "d3"));
     endAGatewayOn("h2");

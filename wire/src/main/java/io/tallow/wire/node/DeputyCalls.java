@@ -153,7 +153,7 @@ final class DeputyCalls {
 
     void look() {
       if ((loop.nanoTime() - began >= patience && !isLeftToTheDeputy(request))
-          || network.isSilent(deputy)
+          || (isUnhurried(request) ? network.isUnreachable(deputy) : network.isSilent(deputy))
           || !deputy.equals(coordinator.deputy().orElse(null))) {
         goDirectly();
       } else {

@@ -134,6 +134,11 @@ final class Peer implements Destination {
     return hasDetour() && now - detourSince > (manyAreLate ? 4 : 1) * CUT_NANOS;
   }
 
+  /** A witness's word does not count. */
+  boolean wasHeardSince(long time) {
+    return heardAt - time > 0;
+  }
+
   boolean hasMissedPing() {
     return silentTicks > 1;
   }
@@ -146,7 +151,12 @@ final class Peer implements Destination {
   }
 
   boolean isUnreachable(long now) {
-    return silentTicks > 0 && now - silentSince > LATELY_NANOS;
+    return silence(now) > LATELY_NANOS;
+  }
+
+  /** For how long it has been pinged in vain. */
+  long silence(long now) {
+    return silentTicks > 0 ? now - silentSince : 0;
   }
 
   boolean couldRelay(long now) {

@@ -34,6 +34,13 @@ public final class PeerNetwork implements Network {
   private static final int FEW_IN_TROUBLE = 16;
   private static final int MOST_DETOURS_FOR_ORDERS = 16;
   private static final int RANDOM_RELAYS = 2;
+  private static final long STRANDED_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The voters, and the nodes of its own host. */
+  private static final int MOST_HEARD_WHEN_STRANDED = 12;
+
+  /** Thousands of nodes may miss a peer at once, and most such silences are short pauses. */
+  private static final long LEADER_AS_RELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Loop loop;
   private final Network direct;
@@ -53,7 +60,10 @@ public final class PeerNetwork implements Network {
   private @Nullable Address provenRelay;
   private @Nullable List<Address> possibleRelays;
   private volatile long nextProbeDue;
+  private volatile boolean hasDeputy;
   private boolean shortOfCores;
+  private boolean isStranded;
+  private long leaderTriedAt;
 
   private volatile long lastTick;
   private long manyLateUntil;
@@ -66,11 +76,17 @@ public final class PeerNetwork implements Network {
 
     manyLateUntil = loop.nanoTime();
     manyDetoursUntil = manyLateUntil;
+    leaderTriedAt = manyLateUntil;
   }
 
   /** The coordinator that last probed this node. Any thread may ask. */
   @Nullable Address leader() {
     return leader;
+  }
+
+  /** Whether the cluster is so large that the leader must be spared. Any thread may ask. */
+  boolean hasDeputy() {
+    return hasDeputy;
   }
 
   /** Whether the loop should have seen another probe by now. Any thread may ask. */
@@ -135,6 +151,11 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
+  public boolean isStranded() {
+    return isStranded;
+  }
+
+  @Override
   public boolean isSilent(Address node) {
     Peer peer = byAddress.get(node);
     return peer != null && peer.hasMissedPing();
@@ -148,6 +169,7 @@ public final class PeerNetwork implements Network {
 
   private CompletableFuture<?> testify(Probe probe, Handler handler) {
     leader = probe.leader();
+    hasDeputy = probe.deputy() != null;
     nextProbeDue = loop.nanoTime() + Duration.ofMillis(probe.holdMillis()).toNanos();
     watched = probe.advice().watch();
     suggestedRelays = probe.advice().relays();
@@ -185,6 +207,8 @@ public final class PeerNetwork implements Network {
     int late = 0;
     int known = 0;
     int detours = 0;
+    int witnessed = 0;
+    int heard = 0;
     List<Peer> notable = new ArrayList<>();
     List<Peer> doubted = new ArrayList<>();
     List<Address> justInTrouble = new ArrayList<>();
@@ -200,6 +224,8 @@ public final class PeerNetwork implements Network {
         justInTrouble.add(peer.address);
       }
       detours += peer.hasDetour() ? 1 : 0;
+      witnessed += peer.hasWitness() && peer.relay() == null ? 1 : 0;
+      heard += peer.wasHeardSince(now - STRANDED_NANOS) ? 1 : 0;
       if (peer.relay() != null) {
         provenRelay = peer.relay();
       }
@@ -213,6 +239,7 @@ public final class PeerNetwork implements Network {
       }
       troubled |= peer.hasDetour() || peer.punctuality.mayBeSlow();
     }
+    isStranded = attentive && witnessed > heard && heard <= MOST_HEARD_WHEN_STRANDED;
     if (detours > MOST_DETOURS_FOR_ORDERS) {
       manyDetoursUntil = now + MANY_LATE_MEMORY.toNanos();
     }
@@ -278,15 +305,24 @@ public final class PeerNetwork implements Network {
     for (int i = 0; i < RANDOM_RELAYS && !possibleRelays.isEmpty(); i++) {
       chosen.add(possibleRelays.get(loop.random().nextInt(possibleRelays.size())));
     }
-    // It carries no calls, and can only show that the peer runs, so half the time will do.
     Address prober = leader;
-    if (prober != null && (chosen.isEmpty() || loop.random().nextBoolean())) {
+    if (prober != null && isLeadersTurn(silent, chosen.isEmpty())) {
       chosen.add(prober);
+      leaderTriedAt = lastTick;
     }
     // Last, since they need new connections.
     if (silent.hasWitness() || silent.isUnreachable(lastTick)) {
       chosen.addAll(suggestedRelays);
     }
     return List.copyOf(chosen);
+  }
+
+  /** The leader carries no calls, and can only show that the peer runs, so it is asked less. */
+  private boolean isLeadersTurn(Peer silent, boolean isTheOnlyOne) {
+    if (hasDeputy) {
+      return lastTick - leaderTriedAt >= LEADER_AS_RELAY_NANOS
+          && silent.silence(lastTick) >= LEADER_AS_RELAY_NANOS / 2;
+    }
+    return isTheOnlyOne || loop.random().nextBoolean();
   }
 }

@@ -22,6 +22,11 @@ public final class Pulse {
 
   private static final int BEATS_A_CONNECTION = 30;
 
+  /** Coordinators that have just started must not spend their time on thousands of handshakes. */
+  private static final int BEATS_A_CONNECTION_AMONG_MANY = 300;
+
+  private static final int BEATS_A_SEARCH_AMONG_MANY = 3;
+
   private final PeerNetwork peers;
   private final Loop own;
   private final Network network;
@@ -53,7 +58,7 @@ public final class Pulse {
     lastBeat = now;
     Address leader = peers.leader();
     if (leader != null) {
-      keepConnected(leader);
+      keepConnected(leader, now);
     }
     if (leader != null && peers.overdueAt(now) > LATE_NANOS) {
       if (punctual) {
@@ -63,7 +68,10 @@ public final class Pulse {
         tell(listener);
       } else {
         // Only the loop would learn of a new leader.
-        (peers.missesAProbe(now) ? coordinators : List.of(leader)).forEach(this::tell);
+        boolean searches =
+            peers.missesAProbe(now)
+                && (!peers.hasDeputy() || beats % BEATS_A_SEARCH_AMONG_MANY == 0);
+        (searches ? coordinators : List.of(leader)).forEach(this::tell);
       }
     }
   }
@@ -72,15 +80,21 @@ public final class Pulse {
    * A report is needed just when cores are short, and a handshake may then take longer than the
    * leader waits. So it connects to the leader at once, and then to each coordinator in turn.
    */
-  private void keepConnected(Address leader) {
+  private void keepConnected(Address leader, long now) {
+    int period = peers.hasDeputy() ? BEATS_A_CONNECTION_AMONG_MANY : BEATS_A_CONNECTION;
+    // The boot id keeps nodes that started together from connecting together.
+    long beat = beats + (report.bootId() >>> 1) % (period * coordinators.size());
     if (beats == 0) {
       network.connect(leader);
-    } else if (beats % BEATS_A_CONNECTION == 0) {
-      // The boot id keeps nodes that started together from going to the same one.
-      long turn = beats / BEATS_A_CONNECTION + report.bootId();
-      network.connect(coordinators.get(Math.floorMod(turn, coordinators.size())));
+    } else if (beat % period == 0 && beats >= BEATS_A_CONNECTION && isLed(now)) {
+      network.connect(leader);
+      network.connect(coordinators.get(Math.floorMod(beat / period, coordinators.size())));
     }
     beats++;
+  }
+
+  private boolean isLed(long now) {
+    return !peers.hasDeputy() || !peers.missesAProbe(now);
   }
 
   private void tell(Address coordinator) {

@@ -51,6 +51,14 @@ public interface Network {
   /** Opens the connection that a later call would need, where that takes time. */
   default void connect(Address to) {}
 
+  /**
+   * Whether this node has for a second heard hardly anyone but voters, although those reach the
+   * others. A full link or a busy cluster lets many answers through, so this is a real cut.
+   */
+  default boolean isStranded() {
+    return false;
+  }
+
   /** Whether a node that owes an answer has been silent for unusually long, even when pinged. */
   default boolean isSilent(Address node) {
     return false;

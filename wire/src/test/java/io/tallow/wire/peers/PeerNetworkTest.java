@@ -217,6 +217,38 @@ class PeerNetworkTest {
 
   @Test
   void aPulseConnectsBeforeItHasAnythingToReport() {
+    Set<Address> connected = startAPulse();
+
+    world.runFor(Duration.ofMillis(200));
+    assertThat(connected).containsOnly(leader.address());
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(connected).containsOnly(leader.address(), other.address());
+  }
+
+  @Test
+  void amongManyAPulseConnectsOnlyWhileThereIsALeaderAndSlowly() {
+    var hold = Duration.ofMillis(100);
+    var probe =
+        new Probe(leader.address(), 100, 0, 0, 0, Probe.Advice.NONE, 6, null, target.address());
+    world.await(fromLeader.call(caller.address(), probe, LIMIT));
+    Set<Address> connected = startAPulse();
+    world.runFor(hold.multipliedBy(2));
+    connected.clear();
+
+    world.runFor(Duration.ofSeconds(60));
+    assertThat(connected).isEmpty();
+    for (int second = 0; second < 65; second++) {
+      for (int i = 0; i < 10; i++) {
+        world.await(fromLeader.call(caller.address(), probe, LIMIT));
+        world.runFor(hold);
+      }
+      assertThat(connected).hasSizeLessThanOrEqualTo(second < 20 ? 0 : 2);
+    }
+    assertThat(connected).hasSize(2);
+  }
+
+  /** Returns the coordinators that it has connected to. */
+  private Set<Address> startAPulse() {
     Set<Address> connected = new HashSet<>();
     Network recording =
         new Network() {
@@ -243,10 +275,7 @@ class PeerNetworkTest {
     new Pulse(network, world.machine("second thread").boot().loop(), recording, self, coordinators)
         .start();
 
-    world.runFor(Duration.ofMillis(200));
-    assertThat(connected).containsOnly(leader.address());
-    world.runFor(Duration.ofSeconds(10));
-    assertThat(connected).hasSameElementsAs(coordinators);
+    return connected;
   }
 
   private int[] countPings() {

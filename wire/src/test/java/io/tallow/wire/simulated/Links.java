@@ -20,6 +20,11 @@ public final class Links {
     void answered(Address node, Request<?> request, Object reply, Throwable failure);
   }
 
+  /** Sees every request as it leaves. */
+  public interface Tap {
+    void sent(Address from, Address to, Request<?> request);
+  }
+
   private record Link(Address from, Address to) {}
 
   private record Impairment(long delayNanos, double packetLoss) {}
@@ -45,6 +50,7 @@ public final class Links {
   boolean stampsRequests = true;
   private boolean relaying = true;
   Consumer<Request<?>> arrivals = _ -> {};
+  private Tap tap = (_, _, _) -> {};
   private Observer observer = (_, _, _, _) -> {};
   private double dropRate;
   private double repeatRate;
@@ -129,6 +135,10 @@ public final class Links {
     arrivals = watcher;
   }
 
+  public void tapWith(Tap tap) {
+    this.tap = tap;
+  }
+
   public void observeWith(Observer observer) {
     this.observer = observer;
   }
@@ -166,6 +176,7 @@ public final class Links {
 
   /** The same for a request, whose size may matter. */
   void send(Address from, Address to, Request<?> request, Runnable arrival) {
+    tap.sent(from, to, request);
     send(from, to, () -> sizeOf(request), arrival);
   }
 

@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
       LostDisks.class,
       LookAlikes.class,
       LostRacks.class,
+      LostDeputies.class,
       DamagedDisks.class,
       FullDisks.class,
       DiskTurnover.class,

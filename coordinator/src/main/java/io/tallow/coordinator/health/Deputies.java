@@ -4,6 +4,7 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.model.version.Feature;
+import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.model.Backoff;
@@ -16,6 +17,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Says which disk node is each cell's <em>deputy</em>: the one that talks to the leader for the
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * none, and its nodes then deal with the leader.
  */
 public final class Deputies {
+  private static final Logger LOG = LoggerFactory.getLogger(Deputies.class);
+
   /** Gateways belong to no cell, and share the deputies of so many. */
   private static final int CELLS_WITH_GATEWAYS = 8;
 
@@ -76,11 +81,24 @@ public final class Deputies {
     };
   }
 
+  public List<Metric> metrics() {
+    List<Metric> metrics = new ArrayList<>();
+    for (int cell = 0; cell < seats.size(); cell++) {
+      NodeIdentity holder = ofCell(cell);
+      if (holder != null) {
+        Map<String, String> labels = Map.of("cell", Integer.toString(cell), "node", holder.name());
+        metrics.add(new Metric("tallow_deputy", "Names a cell's deputy", labels, 1));
+      }
+    }
+    return metrics;
+  }
+
   /** Has another node take over from a deputy that did not do its job in time. */
   public void passOver(String deputy) {
     for (int cell = 0; cell < seats.size(); cell++) {
       NodeIdentity holder = ofCell(cell);
       if (holder != null && holder.name().equals(deputy)) {
+        LOG.info("passing over {} as the deputy of cell {}", deputy, cell);
         Failure last = failures.get(deputy);
         int before = last == null ? 0 : last.inARow() - (health.now < last.countsUntil() ? 1 : 0);
         failures.put(deputy, new Failure(health.now, before + 1));

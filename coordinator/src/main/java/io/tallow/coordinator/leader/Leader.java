@@ -184,7 +184,7 @@ public final class Leader {
 
   public List<Metric> metrics() {
     List<Metric> ofCluster = ClusterMetrics.of(workspace, reporter, fatalRewrites.held());
-    return Stream.concat(ofCluster.stream(), cures.metrics().stream()).toList();
+    return Stream.of(ofCluster, cures.metrics(), membership.deputies().metrics()).flatMap(List::stream).toList();
   }
 
   public boolean hasStopped() {

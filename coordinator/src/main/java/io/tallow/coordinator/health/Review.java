@@ -321,7 +321,9 @@ final class Review {
             && !health.tight
             && disks.stream().filter(health::isBusy).count() * 3 <= disks.size();
     // Where all links lose packets, one node's rounds are over the limit by chance.
-    long limit = TIMES_THE_USUAL * usualSync(Role.STORAGE);
+    // Nodes report none that are quicker than a slow sync, so the median may then be just below.
+    long unreported = health.commonPause > health.inquiry ? SyncTimer.SLOW.toMillis() : 0;
+    long limit = TIMES_THE_USUAL * Math.max(unreported, usualSync(Role.STORAGE));
     return far.stream()
         .filter(node -> standOut && syncMillis(node) > limit)
         .collect(Collectors.toSet());

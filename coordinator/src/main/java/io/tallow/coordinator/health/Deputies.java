@@ -3,11 +3,11 @@ package io.tallow.coordinator.health;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
+import io.tallow.model.Backoff;
 import io.tallow.model.version.Feature;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
-import io.tallow.model.Backoff;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -67,6 +67,12 @@ public final class Deputies {
 
   public @Nullable NodeIdentity ofCell(int cell) {
     return cell < seats.size() ? seats.get(cell).holder : null;
+  }
+
+  /** Whether the cell has a deputy, and work that is in a hurry should wait for it. */
+  public boolean isPrompt(int cell) {
+    NodeIdentity holder = ofCell(cell);
+    return holder != null && (!isLate(holder) || health.seemsLinkFull());
   }
 
   /** Returns the deputy that this node turns to. A deputy is its own, and a voter has none. */

@@ -168,7 +168,8 @@ public final class Succession {
         isStranded || (own.verdict() == HealthState.CUT_OFF && !liveness.seemsLinkFull());
     periodsCutOff = isCutOff ? periodsCutOff + 1 : 0;
     // No fence gets through, and a follower has shown that it is not cut from the same nodes.
-    Duration cutFor = PERIOD.multipliedBy(periodsCutOff).plus(isStranded ? USUAL_CUT : Duration.ZERO);
+    Duration cutFor =
+        PERIOD.multipliedBy(periodsCutOff).plus(isStranded ? USUAL_CUT : Duration.ZERO);
     if (periodsCutOff == 0 && term.nanoTime() - startedAt > STAY_AFTER_RELAPSE.toNanos()) {
       cutAfterReturn = USUAL_CUT;
     }

@@ -184,7 +184,9 @@ public final class Leader {
 
   public List<Metric> metrics() {
     List<Metric> ofCluster = ClusterMetrics.of(workspace, reporter, fatalRewrites.held());
-    return Stream.of(ofCluster, cures.metrics(), membership.deputies().metrics()).flatMap(List::stream).toList();
+    return Stream.of(ofCluster, cures.metrics(), membership.deputies().metrics())
+        .flatMap(List::stream)
+        .toList();
   }
 
   public boolean hasStopped() {

@@ -70,7 +70,7 @@ final class Spreads {
   }
 
   boolean reach(int cell) {
-    return deputies.ofCell(cell) != null;
+    return deputies.isPrompt(cell);
   }
 
   void send(long index, List<Notice> notices, List<? extends Errand> errands) {
@@ -126,7 +126,7 @@ final class Spreads {
 
     /** It goes by the deputy's health, since a short time-out would flood a link that is full. */
     void look() {
-      if (deputy.equals(deputies.ofCell(cell))) {
+      if (reach(cell) && deputy.equals(deputies.ofCell(cell))) {
         nextLook = term.schedule(Loop.TICK, this::look);
       } else {
         end(_ -> true);

@@ -83,7 +83,7 @@ public final class Pulse {
   private void keepConnected(Address leader, long now) {
     int period = peers.hasDeputy() ? BEATS_A_CONNECTION_AMONG_MANY : BEATS_A_CONNECTION;
     // The boot id keeps nodes that started together from connecting together.
-    long beat = beats + (report.bootId() >>> 1) % (period * coordinators.size());
+    long beat = beats + (report.bootId() >>> 1) % ((long) period * coordinators.size());
     if (beats == 0) {
       network.connect(leader);
     } else if (beat % period == 0 && beats >= BEATS_A_CONNECTION && isLed(now)) {

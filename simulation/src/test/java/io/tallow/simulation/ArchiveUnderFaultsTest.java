@@ -168,8 +168,7 @@ final class ArchiveUnderFaultsTest {
                             head.history(),
                             baseOf(followsAGap ? head : last),
                             head.round(),
-                            stamp,
-                            0),
+                            stamp, 0, false),
                         answered,
                         placesOf(run, 0))));
       }

@@ -14,6 +14,7 @@ import io.tallow.storage.upkeep.Census;
 import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.storage.upkeep.Purges;
 import io.tallow.storage.write.ChangeLog;
+import io.tallow.storage.write.CheckpointPauses;
 import io.tallow.storage.write.Writes;
 import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.CoordinatorRequest.Lease;
@@ -34,6 +35,7 @@ final class LeaseWork {
   private final BackgroundBudget background;
   private final Regions regions;
   private final Writes writes;
+  private final CheckpointPauses pauses;
   private final Scans scans;
   private final Census census;
   private final Housekeeper housekeeper;
@@ -52,8 +54,9 @@ final class LeaseWork {
     briefer = new Briefer(services, regions, log::segments);
     handovers = new Handovers(services, regions, log::segments);
     VersionCheck versions = new VersionCheck(services.coordinator());
+    pauses = new CheckpointPauses(services.loop());
     ChangeLog changes =
-        new ChangeLog(log, services.network().stamp(), regions, housekeeper, briefer);
+        new ChangeLog(log, services.network().stamp(), pauses, regions, housekeeper, briefer);
     writes = new Writes(services, changes, regions, versions, housekeeper);
     procedureWork =
         new ProcedureWork(
@@ -106,6 +109,14 @@ final class LeaseWork {
         inheritances.giveWay();
         background.noteLiveRequest();
         yield writes.write(write);
+      }
+      case StorageRequest.PauseLog pause -> {
+        requireLease(pause.lease());
+        yield CompletableFuture.completedFuture(pauses.begin(pause));
+      }
+      case StorageRequest.ResumeLog resume -> {
+        requireLease(resume.lease());
+        yield CompletableFuture.completedFuture(pauses.end(resume));
       }
       case StorageRequest.Scan scan -> scans.scan(scan);
       case StorageRequest.Measure measure -> census.measure(measure);

@@ -317,6 +317,17 @@ public sealed interface StorageRequest<R> extends Request<R> {
   @Since(5)
   record TakeOver(long lease, RegionSpec spec) implements StorageRequest<Applied> {}
 
+  /** Keeps new writes out of a lease's log while a checkpoint commits, for so long at most. */
+  @Since(6)
+  record PauseLog(long lease, long id, long millis) implements StorageRequest<Done> {}
+
+  @Since(6)
+  record ResumeLog(long lease, long id) implements StorageRequest<Resumed> {}
+
+  /** The stamp is of the records since the pause began. It is 0 if the pause is unknown. */
+  @Since(6)
+  record Resumed(long lowestStampLogged) {}
+
   /** Asks an owner where a region goes, or went, after its release. */
   @Since(5)
   record FindSuccessor(long regionId) implements StorageRequest<NextRoutes> {}

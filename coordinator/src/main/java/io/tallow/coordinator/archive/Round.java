@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * and so can the one after the last, which is the round's own.
  *
  * @param millis the moment of its own checkpoint
+ * @param isExact whether the owners paused for that (S26)
  * @param previousMillis that of the round before it, which it thus names
  * @param firstStamp that of the round before it, or 0 if a gap lies between them. It then has no
  *     entries.
@@ -22,6 +23,7 @@ public record Round(
     long number,
     long stamp,
     long millis,
+    boolean isExact,
     long previousMillis,
     long firstStamp,
     List<byte[]> entries,

@@ -79,7 +79,7 @@ final class ArchiveKeeper {
       error = null;
       publishedMillis = 0;
     }
-    workspace.changeAtLeisure(new Change.CheckpointTaken());
+    workspace.changeAtLeisure(new Change.CheckpointTaken(0));
     NodeIdentity chosen = choose();
     long expected = indexAtLastCall;
     indexAtLastCall = workspace.committed().cluster().index();
@@ -143,6 +143,12 @@ final class ArchiveKeeper {
     Duration keep = Duration.ofMillis(archive.keepMillis());
     long settled = TimeUnit.NANOSECONDS.toMillis(workspace.clock().time().deletableNanos(keep));
     return Math.min(settled, workspace.wallClockMillis()) - archive.keepMillis();
+  }
+
+  CompletableFuture<Done> take(CoordinatorRequest.TakeCheckpoint request) {
+    running(request.history());
+    workspace.change(new Change.CheckpointTaken(request.pause()));
+    return workspace.answer(() -> Done.DONE);
   }
 
   CompletableFuture<Done> commit(CoordinatorRequest.CommitRound request) {

@@ -3,6 +3,7 @@ package io.tallow.coordinator.procedures;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Span;
 import io.tallow.coordinator.state.Table;
@@ -74,6 +75,18 @@ public final class Checkpoint {
         .findFirst();
   }
 
+  /** The leases that may still log records of these databases. */
+  static List<Long> writers(ClusterState state, List<Database> databases) {
+    return tablesOf(state, databases)
+        .flatMap(table -> visibleRegions(state, table).stream())
+        .filter(region -> !isInDoubt(region))
+        .flatMap(region -> state.unflushedSpans(region).stream())
+        .map(Span::lease)
+        .distinct()
+        .filter(lease -> state.leases().get(lease).phase() != Lease.Phase.SEALED)
+        .toList();
+  }
+
   /** After an accepted loss, only a region's owner can tell what it holds, until it has flushed. */
   static boolean isInDoubt(Region region) {
     return region.lack() != null
@@ -100,6 +113,10 @@ public final class Checkpoint {
       block.corrections().forEach(each -> correctionsByTable.put(each.tableId(), each.id()));
       block.rows().forEach(rows -> rowsByRegion.putAll(rows.byRegion(regionsOf(rows.tableId()))));
     }
+  }
+
+  long stamp() {
+    return stamp;
   }
 
   long wallNanos() {

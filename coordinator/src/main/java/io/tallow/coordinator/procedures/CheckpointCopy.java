@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.toList;
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.procedures.BackupIndex.Part;
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
@@ -58,6 +59,10 @@ final class CheckpointCopy {
   private static final Backoff PATIENCE_WITH_LOSS =
       Backoff.doubling(Duration.ofSeconds(5), Duration.ofMinutes(10));
 
+  /** An owner that is far away needs more. One that needs more than the most is failed over. */
+  private static final Backoff PAUSE_LIMIT =
+      Backoff.doubling(LogPause.USUAL_LIMIT, Duration.ofMillis(1600));
+
   /** The one step of such a backup. Only the leader's memory has its progress. */
   @Since(6)
   record Copy(Backup.Job job) implements Backup.Writing {
@@ -77,15 +82,22 @@ final class CheckpointCopy {
   /** The work on one checkpoint. A late reply changes only the attempt that asked. */
   private static final class Attempt {
     final Checkpoint checkpoint;
+    final List<Long> writers;
     final List<Source> sources;
     final CheckpointLogs logs;
+
+    /** Null once the owners are known to have kept it. */
+    @Nullable LogPause pause;
+
     final Map<Long, Source> toRebuild = new LinkedHashMap<>();
     final Set<Chunk> toCopy = new LinkedHashSet<>();
     final Map<Long, RegionRequest.Rebuilt> rebuiltById = new HashMap<>();
     @Nullable Long missingSince;
 
-    Attempt(Context context, Backup.Job job, Checkpoint checkpoint) {
+    Attempt(Context context, Backup.Job job, Checkpoint checkpoint, LogPause pause) {
       this.checkpoint = checkpoint;
+      this.pause = pause;
+      writers = Checkpoint.writers(context.state(), job.databases(context));
       sources =
           checkpoint
               .regions()
@@ -107,6 +119,7 @@ final class CheckpointCopy {
 
   private @Nullable Attempt present;
   private int attempts;
+  private int failedPauses;
   private long pinnedFrom = DiskRequest.Pin.NOTHING;
 
   CheckpointCopy(Context context, Ledger<Task> ledger, Backup.Job job) {
@@ -128,7 +141,11 @@ final class CheckpointCopy {
     if (attempt == null) {
       pinnedFrom = context.state().index();
       return doubt()
-          .orElseGet(() -> context.call("the disk nodes", context.checkpoints()::pin, _ -> take()));
+          .orElseGet(() -> context.call("the disk nodes", context.checkpoints()::pin, _ -> pause()));
+    }
+    LogPause pause = attempt.pause;
+    if (pause != null) {
+      return context.call("the owners to resume", _ -> pause.end(), ended -> judge(attempt, ended));
     }
     if (!attempt.logs.haveEnds()) {
       return work(attempt, "the ends of the logs", attempt.logs::findEnds);
@@ -166,10 +183,30 @@ final class CheckpointCopy {
                     .formatted(context.catalog().table(region.tableId()).schema().name())));
   }
 
-  private Outcome<Task, Change> take() {
+  private Outcome<Task, Change> pause() {
+    ClusterState state = context.state();
+    var pause =
+        new LogPause(context.environment(), state, Checkpoint.writers(state, job.databases(context)));
+    return context.call(
+        "the owners to pause", _ -> pause.begin(PAUSE_LIMIT.after(failedPauses + 1)), _ -> take(pause));
+  }
+
+  /** A checkpoint whose pause has failed may hold only the second of two writes (S26). */
+  private Outcome<Task, Change> judge(Attempt attempt, LogPause.Ended pause) {
+    if (!pause.covers(attempt.checkpoint.stamp(), attempt.writers)) {
+      failedPauses++;
+      present = null;
+      return context.waitForNodes("all owners to answer promptly");
+    }
+    attempt.pause = null;
+    attempts++;
+    failedPauses = 0;
+    return advance();
+  }
+
+  private Outcome<Task, Change> take(LogPause pause) {
     return doubt()
         .orElseGet(() -> {
-          attempts++;
           var checkpoint =
               new Checkpoint(
                   context.state(),
@@ -177,8 +214,8 @@ final class CheckpointCopy {
                   context.wallNanos(),
                   context.expiryTime(),
                   job.databases(context));
-          present = new Attempt(context, job, checkpoint);
-          return context.next(new Copy(job), new Change.CheckpointTaken());
+          present = new Attempt(context, job, checkpoint, pause);
+          return context.next(new Copy(job), new Change.CheckpointTaken(pause.id()));
         });
   }
 

@@ -138,9 +138,9 @@ public sealed interface Change {
   record CorrectionCounted(long tableId, @Since(value = 6, hint = true) long passedOverAt)
       implements Change {}
 
-  /** Changes only the index, which becomes the stamp of a checkpoint (S26). */
+  /** Changes only the index, which becomes the stamp of a checkpoint (S26). The id is that of the owners' pause for it, or 0. */
   @Since(6)
-  record CheckpointTaken() implements Change {}
+  record CheckpointTaken(long pause) implements Change {}
 
   @Since(6)
   record ArchiveSet(ArchiveState archive) implements Change {}

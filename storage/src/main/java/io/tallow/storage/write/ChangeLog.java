@@ -16,6 +16,7 @@ import io.tallow.wire.runtime.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Makes changes to a lease's regions durable, and then applies them in the order of the log. */
@@ -25,17 +26,24 @@ public final class ChangeLog {
 
   private final LogWriter log;
   private final Stamp stamp;
+  private final CheckpointPauses pauses;
   private final Regions regions;
   private final Housekeeper housekeeper;
   private final Briefer briefer;
 
   public ChangeLog(
-      LogWriter log, Stamp stamp, Regions regions, Housekeeper housekeeper, Briefer briefer) {
+      LogWriter log, Stamp stamp, CheckpointPauses pauses, Regions regions, Housekeeper housekeeper, Briefer briefer) {
     this.log = log;
     this.stamp = stamp;
+    this.pauses = pauses;
     this.regions = regions;
     this.housekeeper = housekeeper;
     this.briefer = briefer;
+  }
+
+  /** What a new write should wait for, if anything. */
+  @Nullable CompletableFuture<?> pause() {
+    return pauses.present();
   }
 
   boolean lacksRoom() {
@@ -49,10 +57,12 @@ public final class ChangeLog {
    */
   public CompletableFuture<Outcome> append(List<Item> items) {
     List<LogRecord> records = new ArrayList<>(items.size());
+    long index = stamp.index();
+    pauses.noteLogged(index);
     for (Item item : items) {
       RegionSpec spec = item.region().spec();
       // Compressing costs more than it saves on one copy.
-      byte[] payload = item.change().toPayload(stamp.index(), log.isReplicated());
+      byte[] payload = item.change().toPayload(index, log.isReplicated());
       records.add(new LogRecord(spec.regionId(), spec.epoch(), payload));
     }
     for (Item item : items) {

@@ -53,18 +53,7 @@ It would have added a third kind of folder to remove about 450 lines. Reconsider
 A test with real processes found backups that held only the second of two writes which one client had sent in turn through two gateways: 11 of 40 with a quarter of one link's packets lost, none of 40 through one gateway, and none of 150 without faults.
 Both writes began after the checkpoint. The first one's owner had heard of it, and the second one's had not. No message links them, so stamps cannot order them.
 
-| Cure | Why not |
-|---|---|
-| Hold acknowledgements until every owner has heard of the checkpoint | It puts a wait into the write path. For `--at` and `--before` every entry is a checkpoint, so every write would wait for the slowest owner. |
-| Also cut by wall-clock time | A slow clock would drop writes that were acknowledged before the checkpoint |
-
-It is an open bug, and `CheckpointOrderTest` shows it. Holding could cure backups and each round's own checkpoint, and is not built:
-
-1. Tell every owner to hold the acknowledgements of records whose stamps pass the present index.
-2. Commit the checkpoint, and ask for the logs' ends.
-3. Release the owners. Each says whether it held throughout.
-
-An owner would let go by itself after about 100 ms. That, or a lease that was granted meanwhile, would void the checkpoint. Backups would then need several tries on a lossy link, and the archive would lag there.
+The owners now [pause for a checkpoint](the-order-of-writes.md).
 
 ## Wrong guesses
 

@@ -50,10 +50,7 @@ It would have added a third kind of folder to remove about 450 lines. Reconsider
 
 ## The order of writes
 
-A test with real processes found backups that held only the second of two writes which one client had sent in turn through two gateways: 11 of 40 with a quarter of one link's packets lost, none of 40 through one gateway, and none of 150 without faults.
-Both writes began after the checkpoint. The first one's owner had heard of it, and the second one's had not. No message links them, so stamps cannot order them.
-
-The owners now [pause for a checkpoint](the-order-of-writes.md).
+A backup could hold only the second of two writes through two gateways, so the owners now [pause for a checkpoint](the-order-of-writes.md).
 
 ## Wrong guesses
 

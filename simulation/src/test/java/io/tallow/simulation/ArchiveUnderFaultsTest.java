@@ -168,7 +168,9 @@ final class ArchiveUnderFaultsTest {
                             head.history(),
                             baseOf(followsAGap ? head : last),
                             head.round(),
-                            stamp, 0, false),
+                            stamp,
+                            0,
+                            false),
                         answered,
                         placesOf(run, 0))));
       }

@@ -48,7 +48,8 @@ final class CheckpointOrderTest extends SqlStage {
   void aPlantedFaultIsCaught() {
     stage.cluster.rewriteStorageRequests(request ->
         request instanceof PauseLog was ? new PauseLog(was.lease(), was.id(), 0) : request);
-    stage.cluster.distortStorageReplies(reply -> reply instanceof Resumed ? new Resumed(Long.MAX_VALUE) : reply);
+    stage.cluster.distortStorageReplies(
+        reply -> reply instanceof Resumed ? new Resumed(Long.MAX_VALUE) : reply);
     writeInTurn(Duration.ofMillis(20), 0);
     assertThat(leadsInBackups()).contains(-1L);
   }
@@ -78,11 +79,14 @@ final class CheckpointOrderTest extends SqlStage {
   void noWriteWaitsForASlowOwnerAndTheRestoreSaysWhatItCannotKnow() {
     writeInTurn(Duration.ofMillis(150), 0);
     List<Long> pauses = new ArrayList<>();
-    stage.world.links().watchArrivals(request -> {
-      if (request instanceof PauseLog pause) {
-        pauses.add(pause.millis());
-      }
-    });
+    stage
+        .world
+        .links()
+        .watchArrivals(request -> {
+          if (request instanceof PauseLog pause) {
+            pauses.add(pause.millis());
+          }
+        });
     StageArchive.start(stage, folder);
     assertThat(pauses).containsOnly(0L);
     assertThat(restore("copy", folder, null)).contains("perhaps some later writes");
@@ -138,7 +142,8 @@ final class CheckpointOrderTest extends SqlStage {
 
   /** Gives what the reply says was restored. */
   private String restore(String copy, Path from, Wish wish) {
-    Result result = stage.run(new Operation.Restore(copy, from.toString(), null, 0, DATABASE, wish));
+    Result result =
+        stage.run(new Operation.Restore(copy, from.toString(), null, 0, DATABASE, wish));
     assertThat(result.failure()).isNull();
     return result.subject();
   }
@@ -154,7 +159,8 @@ final class CheckpointOrderTest extends SqlStage {
       stage.cluster.machines().stream()
           .filter(other -> !other.equals(unaware) && !other.equals(second))
           .filter(other -> !stage.cluster.machines(Role.DISK).contains(other))
-          .forEach(other -> stage.world.links().impair(other.address(), late.address(), delay, loss));
+          .forEach(
+              other -> stage.world.links().impair(other.address(), late.address(), delay, loss));
     }
   }
 
@@ -167,7 +173,12 @@ final class CheckpointOrderTest extends SqlStage {
 
     long backup = stage.await(stage.start(new Operation.Backup(DATABASE, folder.toString()))).id();
     stage.until("the copy", () -> stage.isAt("backup", "copy"));
-    delayNews(changesGateway ? List.of(unaware, second) : List.of(unaware), unaware, second, Duration.ofMillis(200), 0);
+    delayNews(
+        changesGateway ? List.of(unaware, second) : List.of(unaware),
+        unaware,
+        second,
+        Duration.ofMillis(200),
+        0);
     long before = stage.state().index();
     stage.until("the checkpoint", () -> aware.stamp().index() > before);
     assertThat(

@@ -32,7 +32,13 @@ final class RestoredTenant {
   }
 
   private static void compare(
-      TextClient client, String copy, SqlTenant tenant, int first, int last, String source, int reach) {
+      TextClient client,
+      String copy,
+      SqlTenant tenant,
+      int first,
+      int last,
+      String source,
+      int reach) {
     List<Statement> history = tenant.history();
     List<Statement> during = history.subList(first, Math.min(history.size() - 1, last) + 1);
     Map<String, Map<List<Object>, Long>> found = new HashMap<>();

@@ -42,7 +42,8 @@ public final class Archived {
    * @param isExact false if it may hold writes that began after that moment (S26)
    */
   @Since(6)
-  public record Point(String history, long base, long round, long stamp, long millis, boolean isExact) {}
+  public record Point(
+      String history, long base, long round, long stamp, long millis, boolean isExact) {}
 
   /**
    * The checkpoint that an operator asks for. Without a time or a procedure it is the latest.

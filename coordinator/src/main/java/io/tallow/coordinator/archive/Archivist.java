@@ -168,7 +168,9 @@ public final class Archivist {
                 .exceptionally(_ -> Done.DONE));
   }
 
-  /** A round goes on even if the owners' pause fails, since any row is worth more than its order. */
+  /**
+   * A round goes on even if the owners' pause fails, since any row is worth more than its order.
+   */
   CompletableFuture<Capture> nextCheckpoint(String history) {
     var pause = new LogPause(environment, state(), Capture.unsealed(state().leases().all()));
     var captured = new CompletableFuture<Capture>();

@@ -23,7 +23,11 @@ import java.util.TreeMap;
  * @param isExact whether the owners paused for it
  */
 record Capture(
-    Committed.Snapshot snapshot, long millis, Map<Long, Long> retainedFrom, Set<Long> writers, boolean isExact) {
+    Committed.Snapshot snapshot,
+    long millis,
+    Map<Long, Long> retainedFrom,
+    Set<Long> writers,
+    boolean isExact) {
   static Capture of(Committed committed, Entry next) {
     ClusterState state = committed.cluster();
     Map<Long, Long> retainedFrom = new TreeMap<>();
@@ -38,7 +42,10 @@ record Capture(
   }
 
   static List<Long> unsealed(Collection<Lease> leases) {
-    return leases.stream().filter(each -> each.phase() != Lease.Phase.SEALED).map(Lease::id).toList();
+    return leases.stream()
+        .filter(each -> each.phase() != Lease.Phase.SEALED)
+        .map(Lease::id)
+        .toList();
   }
 
   Capture after(LogPause.Ended pause) {

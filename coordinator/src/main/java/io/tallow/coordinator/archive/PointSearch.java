@@ -35,7 +35,15 @@ public record PointSearch(ArchiveFolder folder) {
   private record Kept(History history, boolean isClaimed, List<Chain> chains) {
     Answer at(long base, Round round, Moment moment) {
       return new Answer(
-          history, new Point(history.id(), base, round.number(), moment.stamp, moment.millis, round.isExact() && moment.stamp == round.stamp()), "");
+          history,
+          new Point(
+              history.id(),
+              base,
+              round.number(),
+              moment.stamp,
+              moment.millis,
+              round.isExact() && moment.stamp == round.stamp()),
+          "");
     }
 
     Answer lacks(String why) {

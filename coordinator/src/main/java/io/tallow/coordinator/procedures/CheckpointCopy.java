@@ -141,7 +141,8 @@ final class CheckpointCopy {
     if (attempt == null) {
       pinnedFrom = context.state().index();
       return doubt()
-          .orElseGet(() -> context.call("the disk nodes", context.checkpoints()::pin, _ -> pause()));
+          .orElseGet(
+              () -> context.call("the disk nodes", context.checkpoints()::pin, _ -> pause()));
     }
     LogPause pause = attempt.pause;
     if (pause != null) {
@@ -186,9 +187,12 @@ final class CheckpointCopy {
   private Outcome<Task, Change> pause() {
     ClusterState state = context.state();
     var pause =
-        new LogPause(context.environment(), state, Checkpoint.writers(state, job.databases(context)));
+        new LogPause(
+            context.environment(), state, Checkpoint.writers(state, job.databases(context)));
     return context.call(
-        "the owners to pause", _ -> pause.begin(PAUSE_LIMIT.after(failedPauses + 1)), _ -> take(pause));
+        "the owners to pause",
+        _ -> pause.begin(PAUSE_LIMIT.after(failedPauses + 1)),
+        _ -> take(pause));
   }
 
   /** A checkpoint whose pause has failed may hold only the second of two writes (S26). */

@@ -32,7 +32,12 @@ public final class ChangeLog {
   private final Briefer briefer;
 
   public ChangeLog(
-      LogWriter log, Stamp stamp, CheckpointPauses pauses, Regions regions, Housekeeper housekeeper, Briefer briefer) {
+      LogWriter log,
+      Stamp stamp,
+      CheckpointPauses pauses,
+      Regions regions,
+      Housekeeper housekeeper,
+      Briefer briefer) {
     this.log = log;
     this.stamp = stamp;
     this.pauses = pauses;

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.placement.Cells;
 import io.tallow.coordinator.state.Node;
+import io.tallow.coordinator.state.Region;
+import io.tallow.model.ColumnDefinition;
+import io.tallow.model.Database;
+import io.tallow.model.SchemaChange;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
@@ -14,7 +18,10 @@ import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.SimulatedVolume;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -49,6 +56,45 @@ final class RackTest {
         .allMatch(failover -> rackOf(failover.host()).equals(rack));
     silent.forEach(Machine::resume);
     stage.settle();
+  }
+
+  /** Sixty hosts have two storage nodes each, and a tenant's seven tables move together. */
+  @Test
+  void aRacksRegionsSpreadEvenlyOverTheOtherHosts() {
+    Stage stage =
+        new Stage(
+            1,
+            null,
+            cluster ->
+                cluster.rackOfHost = host -> "rack-" + Integer.parseInt(host.substring(5)) % 6);
+    stage.stopLoad();
+    addHosts(stage.cluster, 60);
+    for (int host = 1; host <= 60; host++) {
+      stage.cluster.addNode("second-" + host, Role.STORAGE, "host-" + host);
+    }
+    stage.world.runFor(Duration.ofSeconds(3));
+    List<ColumnDefinition> columns = Stage.createTable("", 0).columns();
+    for (int tenant = 1; tenant <= 30; tenant++) {
+      String name = "tenant_" + tenant;
+      stage.await(
+          stage.change(new SchemaChange.CreateDatabase(name, Database.Options.DEFAULT, false)));
+      for (int table = 0; table < 7; table++) {
+        stage.await(
+            stage.change(
+                new SchemaChange.CreateTable(
+                    name, "t" + table, columns, "farm", 160 / tenant, 0, false)));
+      }
+    }
+    stage.until("all have heirs", () -> stage.state().regions().countLeftTo(0) == 0);
+
+    Map<List<String>, Integer> byRackAndHeir = new HashMap<>();
+    for (Region region : stage.state().regions().all()) {
+      String rack = stage.state().leases().get(region.lease()).node().rack();
+      String heir = stage.state().leases().get(region.heir()).node().host();
+      byRackAndHeir.merge(List.of(rack, heir), 1, Integer::sum);
+    }
+    int even = stage.state().regions().countOwned() / 6 / 50;
+    assertThat(Collections.max(byRackAndHeir.values())).isLessThan(5 * even / 2);
   }
 
   @Test

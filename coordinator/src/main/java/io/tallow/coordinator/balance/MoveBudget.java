@@ -36,6 +36,9 @@ public final class MoveBudget {
   /** The requests that waited for it go first. */
   private static final Duration AFTER_A_FAILOVER = Duration.ofSeconds(1);
 
+  /** A takeover that lasts longer is stuck, and may need a cure itself. */
+  private static final Duration LONGEST_TAKEOVER = Duration.ofSeconds(5);
+
   private static final int PLACES_ON_A_NODE = 16;
   private static final int PLACES_FOR_EACH_NODE_AT_EASE = 4;
   private static final int FEWEST_PLACES = 32;
@@ -79,6 +82,9 @@ public final class MoveBudget {
   private Places places = new Places(0);
   private long renewedAt;
 
+  /** Heirs and moves read from the same disks as a takeover and its first queries. */
+  private long quietUntil = Long.MIN_VALUE;
+
   public MoveBudget(
       Term term,
       ClusterState state,
@@ -108,10 +114,15 @@ public final class MoveBudget {
     byRegion.entrySet().removeIf(each -> !follow(each.getKey(), each.getValue()));
     renewedAt = now;
     opening.clear();
+    boolean takesOver = false;
     for (Region region : state.regions().opening()) {
       if (!isMoving(region)) {
         opening.add(region.lease());
+        takesOver |= region.isReplaying();
       }
+    }
+    if (takesOver && fitness.isRecovering(LONGEST_TAKEOVER)) {
+      quietUntil = now + AFTER_A_FAILOVER.toNanos();
     }
     freeOn.clear();
     long atEase =
@@ -152,12 +163,16 @@ public final class MoveBudget {
 
   /** How many more may start now, in the whole cluster. */
   public int free(Cure kind) {
-    return fitness.isRecovering(AFTER_A_FAILOVER) ? 0 : places.freeFor(kind);
+    return fitness.isRecovering(AFTER_A_FAILOVER) ? 0 : freeUnlessQuiet(kind);
+  }
+
+  private int freeUnlessQuiet(Cure kind) {
+    return kind != Cure.RESCUE && renewedAt < quietUntil ? 0 : places.freeFor(kind);
   }
 
   /** Whether a cure that gives this lease work may start now. */
   public boolean admits(Cure kind, long lease) {
-    return places.freeFor(kind) > 0 && freeOn(lease) > 0;
+    return freeUnlessQuiet(kind) > 0 && freeOn(lease) > 0;
   }
 
   /**

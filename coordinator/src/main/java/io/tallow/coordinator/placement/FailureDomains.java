@@ -70,7 +70,7 @@ public record FailureDomains(ClusterState state, int copies, int width) {
     return areRacks() ? "racks" : "hosts";
   }
 
-  private @Nullable String rackOf(NodeIdentity node) {
+  @Nullable String rackOf(NodeIdentity node) {
     return areRacks() ? present(node).rack() : null;
   }
 

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Picks standing heirs, during one decision. An owner has only a few, so its traffic does not grow
- * with the cluster. The nodes of one host have different ones, so its regions spread widely.
+ * with the cluster. The nodes of one host or rack have different ones, so that its regions spread
+ * evenly over the hosts that survive it.
  */
 public final class HeirChooser {
   public static final int MOST_HEIRS_OF_AN_OWNER = 8;
@@ -33,6 +34,8 @@ public final class HeirChooser {
   /** A host's regions arrive at the same moment, so they weigh more than those a node has. */
   private static final int WEIGHT_OF_A_NEIGHBOURS_REGION = 6;
 
+  private static final int WEIGHT_OF_A_RACKS_REGION = 12;
+
   /** Where an heir is, as its owner sees it. The best comes first. */
   private enum Distance {
     APART_IN_ITS_CELL,
@@ -40,6 +43,9 @@ public final class HeirChooser {
     IN_ITS_RACK,
     UNFIT
   }
+
+  /** One cell's part of a rack. */
+  private record Rack(int cell, String name) {}
 
   private final FailureDomains domains;
   private final ClusterState state;
@@ -52,6 +58,8 @@ public final class HeirChooser {
 
   private final RandomGenerator random;
   private final Map<String, Map<Long, Integer>> sharesByHost = new HashMap<>();
+  private final Map<Rack, Map<String, Integer>> sharesByRack = new HashMap<>();
+  private final Map<String, Integer> nodesByHost = new HashMap<>();
   private @Nullable List<Lease> candidates;
 
   /** The caller applies each choice to the state before it asks for the next. */
@@ -88,6 +96,9 @@ public final class HeirChooser {
     private final Map<Long, Long> strangerByTenant = new HashMap<>();
     private final Map<Long, Integer> hostShares;
 
+    /** How many regions each host would inherit from the owner's rack. Null without racks. */
+    private final @Nullable Map<String, Integer> rackShares;
+
     private Circle(Lease owner, LongPredicate stays) {
       this.owner = owner;
       Map<Long, Boolean> kept = new HashMap<>();
@@ -98,6 +109,12 @@ public final class HeirChooser {
         }
       }
       hostShares = sharesByHost.computeIfAbsent(owner.node().host(), HeirChooser.this::sharesOf);
+      String rack = domains.rackOf(owner.node());
+      rackShares =
+          rack == null
+              ? null
+              : sharesByRack.computeIfAbsent(
+                  new Rack(cellOf(owner), rack), HeirChooser.this::sharesOfRack);
     }
 
     /**
@@ -120,6 +137,9 @@ public final class HeirChooser {
       if (heir != null) {
         admit(group, heir);
         hostShares.merge(heir, 1, Integer::sum);
+        if (rackShares != null) {
+          rackShares.merge(hostOf(heir), 1, Integer::sum);
+        }
       }
       return heir;
     }
@@ -147,8 +167,18 @@ public final class HeirChooser {
 
     private int burden(long lease) {
       return WEIGHT_OF_A_NEIGHBOURS_REGION * hostShares.getOrDefault(lease, 0)
+          + burdenFromRack(hostOf(lease))
           + 2 * regions.countOwnedBy(lease)
           + regions.countLeftTo(lease);
+    }
+
+    /** A host's nodes share its cores, and a host with more nodes is taken to have more. */
+    private int burdenFromRack(String host) {
+      return rackShares == null
+          ? 0
+          : WEIGHT_OF_A_RACKS_REGION
+              * rackShares.getOrDefault(host, 0)
+              / nodesByHost.computeIfAbsent(host, _ -> state.leases().liveOn(host).size());
     }
   }
 
@@ -217,6 +247,23 @@ public final class HeirChooser {
 
   private int cellOf(Lease lease) {
     return state.cellOf(lease.node().name());
+  }
+
+  private String hostOf(long lease) {
+    return state.leases().get(lease).node().host();
+  }
+
+  private Map<String, Integer> sharesOfRack(Rack rack) {
+    Map<String, Integer> shares = new HashMap<>();
+    for (Node node : state.sites().inCell(rack.cell(), Role.STORAGE)) {
+      if (rack.name().equals(node.identity().rack())
+          && state.leases().findLive(node.lease()) != null) {
+        regions.ownedBy(node.lease()).stream()
+            .filter(region -> state.leases().findLive(region.heir()) != null)
+            .forEach(region -> shares.merge(hostOf(region.heir()), 1, Integer::sum));
+      }
+    }
+    return shares;
   }
 
   private Map<Long, Integer> sharesOf(String host) {

@@ -178,7 +178,7 @@ public final class CoordinatorClient {
 
     void sendFrom(int first) {
       // After a stall this can run before the timer, when the request's client has long moved on.
-      if (limit.minusNanos(loop.nanoTime() - began).isNegative()) {
+      if (!limit.minusNanos(loop.nanoTime() - began).isPositive()) {
         expire();
         return;
       }

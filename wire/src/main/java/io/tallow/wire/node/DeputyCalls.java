@@ -17,6 +17,7 @@ import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A slow leader makes every deputy late, and direct calls then only add to its load. So the node
  * is patient with a deputy that still answers pings, and avoids it only after a direct call has
- * been quicker.
+ * been quicker. A request that can wait fails with the deputy's call, unless those keep failing.
  */
 final class DeputyCalls {
   private static final long LOOK_NANOS = Loop.TICK.toNanos();
@@ -44,6 +45,9 @@ final class DeputyCalls {
   /** After this, it may be only the deputy that cannot find the coordinators. */
   private static final long LONGEST_LEFT_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** The same while the leader is heard. A new leader may be behind for some seconds. */
+  private static final long LONGEST_FAILING_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** The deputy answers a poll without the leader, so no slow leader excuses it. */
   private static final Duration FEED_PATIENCE = Duration.ofMillis(FollowCatalog.HOLD_MILLIS + 200);
 
@@ -52,6 +56,9 @@ final class DeputyCalls {
   private final CoordinatorClient coordinator;
   private @Nullable Address avoided;
   private long avoidedAt;
+
+  /** Since when every call through a deputy has failed, although there was a leader. */
+  private @Nullable Long failingSince;
 
   DeputyCalls(Loop loop, Network network, CoordinatorClient coordinator) {
     this.loop = loop;
@@ -85,14 +92,19 @@ final class DeputyCalls {
   }
 
   /**
-   * While there is no leader, only deputies keep asking for what can wait. Coordinators that start
-   * would otherwise spend their first seconds on thousands of handshakes.
+   * While the leader is absent or behind, only deputies keep asking for what can wait. It would
+   * otherwise spend its first seconds on thousands of handshakes and calls.
    */
   private boolean isLeftToTheDeputy(CoordinatorRequest<?> request) {
     long unprobed = coordinator.nanosSinceProbe();
-    return (isUnhurried(request) || request instanceof CoordinatorRequest.Register)
-        && unprobed > LEADERLESS_NANOS
-        && unprobed < LONGEST_LEFT_NANOS;
+    boolean keepsFailing =
+        failingSince != null && loop.nanoTime() - failingSince > LONGEST_FAILING_NANOS;
+    return canWait(request)
+        && (unprobed > LEADERLESS_NANOS ? unprobed < LONGEST_LEFT_NANOS : !keepsFailing);
+  }
+
+  private static boolean canWait(CoordinatorRequest<?> request) {
+    return isUnhurried(request) || request instanceof CoordinatorRequest.Register;
   }
 
   private static boolean isPoll(FetchCatalog fetch) {
@@ -131,6 +143,8 @@ final class DeputyCalls {
     <A> CompletableFuture<R> start(Request<A> wrapped, Function<A, R> unwrap) {
       CompletableFuture<A> call = network.call(deputy, wrapped, limit);
       call.whenComplete((answer, failure) -> {
+        boolean isExcused = failure == null || coordinator.nanosSinceProbe() > LEADERLESS_NANOS;
+        failingSince = isExcused ? null : Objects.requireNonNullElse(failingSince, loop.nanoTime());
         if (failure == null) {
           CompletableFuture.completedFuture(answer).thenApply(unwrap).whenComplete(this::end);
         } else if (!(TallowException.unwrap(failure) instanceof CallFailure)
@@ -153,7 +167,7 @@ final class DeputyCalls {
 
     void look() {
       if ((loop.nanoTime() - began >= patience && !isLeftToTheDeputy(request))
-          || (isUnhurried(request) ? network.isUnreachable(deputy) : network.isSilent(deputy))
+          || (canWait(request) ? network.isUnreachable(deputy) : network.isSilent(deputy))
           || !deputy.equals(coordinator.deputy().orElse(null))) {
         goDirectly();
       } else {

@@ -224,6 +224,29 @@ class DeputyTest {
   }
 
   @Test
+  void aLeaderThatIsBehindGetsNoDirectCallsForWhatCanWait() {
+    leadersDelay = Duration.ofSeconds(4);
+    nodes(20).forEach(node -> node.client.call(new TrimLog(1, 1), Duration.ofSeconds(5)));
+
+    world.runFor(Duration.ofSeconds(6));
+
+    assertThat(leadersCalls).isNotEmpty().allMatch(Gathered.class::isInstance);
+  }
+
+  @Test
+  void whatCanWaitGoesAroundADeputyThatKeepsFailing() {
+    Node node = new Node("node");
+    world.links().cut(deputy.address(), leader.address());
+
+    for (int i = 0; i < 7; i++) {
+      node.ask(new TrimLog(1, i));
+      world.runFor(LIMIT);
+    }
+
+    assertThat(world.await(node.ask(new TrimLog(1, 7)))).isEqualTo(Done.DONE);
+  }
+
+  @Test
   void gatewaysThatBeginAnywhereMissNothingAndEndUpOnOnePoll() {
     List<Node> gateways = nodes(10);
     for (int i = 0; i < gateways.size(); i++) {

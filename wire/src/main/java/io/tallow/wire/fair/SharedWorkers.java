@@ -1,5 +1,7 @@
 package io.tallow.wire.fair;
 
+import org.jspecify.annotations.Nullable;
+import io.tallow.wire.runtime.WorkerThreads;
 import io.tallow.wire.fair.FairQueue.Turn;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -47,8 +49,31 @@ public final class SharedWorkers {
   private void dispatch() {
     for (Turn next = queue.poll(); next != null; next = queue.poll()) {
       Turn turn = next;
-      loop.workers().execute(() -> turn.use.accept(turn));
+      loop.workers().execute(() -> runFrom(turn));
     }
+  }
+
+  private void runFrom(Turn first) {
+    try {
+      for (Turn turn = first; turn != null; turn = nextOnThisThread()) {
+        turn.use.accept(turn);
+      }
+    } finally {
+      dispatch();
+    }
+  }
+
+  /** Waking another thread for each turn would move a large scan from core to core. */
+  private @Nullable Turn nextOnThisThread() {
+    if (!(loop.workers() instanceof WorkerThreads threads) || threads.hasWaitingTask()) {
+      return null;
+    }
+    Turn next = queue.poll();
+    if (next != null) {
+      dispatch();
+      threads.giveWay();
+    }
+    return next;
   }
 
   private void run(Turn turn, Runnable task) {
@@ -59,7 +84,6 @@ public final class SharedWorkers {
       long cost = loop.nanoTime() - start;
       turn.job.use(cost);
       turn.end(cost);
-      dispatch();
     }
   }
 }

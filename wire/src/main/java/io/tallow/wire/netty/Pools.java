@@ -1,5 +1,6 @@
 package io.tallow.wire.netty;
 
+import io.tallow.wire.runtime.WorkerThreads;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -19,8 +20,10 @@ final class Pools {
 
   /** One tenant gets a thread a core. The others need not wait for its turns to end. */
   static final Executor WORKERS =
-      queueing(
-          WORKER_TIME.counting(named("worker")), 2 * Runtime.getRuntime().availableProcessors());
+      new Workers(
+          queueing(
+              WORKER_TIME.counting(named("worker")),
+              2 * Runtime.getRuntime().availableProcessors()));
 
   private static final Executor OVERFLOW = queueing(named("blocking-overflow"), 8);
 
@@ -38,6 +41,24 @@ final class Pools {
   private static final int THREADS_FOR_A_PLACE = 16;
   private static final Map<String, Executor> BY_PLACE = new ConcurrentHashMap<>();
 
+  private record Workers(ThreadPoolExecutor pool) implements WorkerThreads {
+    @Override
+    public void execute(Runnable task) {
+      pool.execute(task);
+    }
+
+    @Override
+    public boolean hasWaitingTask() {
+      return !pool.getQueue().isEmpty();
+    }
+
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck") // It only shortens waits, and nothing relies on it.
+    public void giveWay() {
+      Thread.yield();
+    }
+  }
+
   private Pools() {}
 
   static Executor of(String place) {
@@ -48,7 +69,7 @@ final class Pools {
     return new DefaultThreadFactory(name, true);
   }
 
-  private static Executor queueing(ThreadFactory factory, int threads) {
+  private static ThreadPoolExecutor queueing(ThreadFactory factory, int threads) {
     var pool =
         new ThreadPoolExecutor(
             threads, threads, IDLE_SECONDS, SECONDS, new LinkedBlockingQueue<>(), factory);

@@ -1,5 +1,6 @@
 package io.tallow.gateway.endpoints;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.http.HttpCall;
@@ -37,6 +38,9 @@ final class SqlReply implements Response.Rest {
   private final ResultEncoder encoder;
   private Page page;
   private @Nullable CompletableFuture<Page> ahead;
+
+  /** What the page takes, or 0 until a worker has weighed it. */
+  private long pageBytes;
 
   /** Files are encoded by workers, which also load their libraries on first use. */
   static CompletableFuture<Response> to(
@@ -81,24 +85,46 @@ final class SqlReply implements Response.Rest {
 
   @Override
   public CompletableFuture<Optional<ByteBuffer>> next() {
-    if (encoder.size() > 0) {
+    if (encoder.size() > 0 || (encoder instanceof JsonResult json && json.fillFromPart())) {
       return completedFuture(Optional.of(encoder.take()));
     }
-    return encoder.isComplete()
-        ? completedFuture(Optional.empty())
-        : encodeMore(format == ResultFormat.JSON ? PIECE_BYTES : HELD_BACK_BYTES)
-            .thenCompose(_ -> next());
+    if (encoder.isComplete()) {
+      return completedFuture(Optional.empty());
+    }
+    CompletableFuture<?> encoded =
+        encoder instanceof JsonResult json
+            ? backend.step(() -> fetch().thenCompose(_ -> encodeJson(json)))
+            : encodeMore(HELD_BACK_BYTES);
+    return encoded.thenCompose(_ -> next());
+  }
+
+  /** Workers share a large page, and the loop encodes what is too little for that. */
+  private CompletableFuture<Void> encodeJson(JsonResult json) {
+    List<? extends Runnable> parts = json.share();
+    if (parts.isEmpty()) {
+      json.fill(PIECE_BYTES);
+      return completedFuture(null);
+    }
+    if (page.last()) {
+      return shareAmongWorkers(parts);
+    }
+    return whileFetching(() -> parts);
   }
 
   private CompletableFuture<?> encodeMore(int enoughBytes) {
     if (format == ResultFormat.JSON) {
       return backend.step(this::fetch).thenRun(() -> encoder.fill(enoughBytes));
     }
-    return backend.step(() -> fetch().thenCompose(_ -> encodeWhileFetching(enoughBytes)));
+    return backend.step(() -> fetch().thenCompose(_ -> whileFetching(() -> fill(enoughBytes))));
   }
 
-  /** The storage nodes read the next page while a worker encodes this one. */
-  private CompletableFuture<Void> encodeWhileFetching(int enoughBytes) {
+  private List<Runnable> fill(int enoughBytes) {
+    encoder.fill(enoughBytes);
+    return encoder.deferredWork();
+  }
+
+  /** The storage nodes read the next page while workers encode this one, and do what that gives. */
+  private CompletableFuture<Void> whileFetching(Supplier<List<? extends Runnable>> encoding) {
     if (ahead == null && !page.last()) {
       ahead = pages.next();
     }
@@ -106,15 +132,17 @@ final class SqlReply implements Response.Rest {
         backend
             .compute(() -> {
               // The query itself pays for only one page at a time.
-              Scratch.charge(Long.BYTES * page.columns().stream().mapToLong(Vector::weight).sum());
-              encoder.fill(enoughBytes);
-              return encoder.deferredWork();
+              if (pageBytes == 0) {
+                pageBytes = Long.BYTES * page.columns().stream().mapToLong(Vector::weight).sum();
+              }
+              Scratch.charge(pageBytes);
+              return encoding.get();
             })
             .thenCompose(this::shareAmongWorkers);
     return CompletableFuture.allOf(encoded, ahead == null ? encoded : ahead);
   }
 
-  private CompletableFuture<Void> shareAmongWorkers(List<Runnable> parts) {
+  private CompletableFuture<Void> shareAmongWorkers(List<? extends Runnable> parts) {
     return CompletableFuture.allOf(
         parts.stream()
             .map(part ->
@@ -133,6 +161,7 @@ final class SqlReply implements Response.Rest {
     ahead = null;
     return coming.thenAccept(next -> {
       page = next;
+      pageBytes = 0;
       encoder.start(next);
     });
   }

@@ -1,5 +1,7 @@
 package io.tallow.gateway.results;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +74,34 @@ class JsonResultTest {
     assertThat(rows(ValueType.BIGINT, longs)).hasToString("[[-9223372036854775808],[null]]");
     assertThat(rows(ValueType.UNSIGNED, longs)).hasToString("[[9223372036854775808],[null]]");
     assertThat(rows(ValueType.DOUBLE, doubles)).hasToString("[[\"NaN\"],[\"-Infinity\"]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3000})
+  void partsInAnyOrderGiveTheSameDocument(int laterLength) {
+    String[] texts = new String[60_000];
+    // Rows that grow make a part stop early.
+    Arrays.setAll(texts, i -> "row " + i + "x".repeat(i % 20_000 > 19_000 ? laterLength : 30));
+    Vector vector = new Vector.Texts(texts, texts.length);
+    List<ResultColumn> columns = List.of(new ResultColumn("a\"b", ValueType.TEXT));
+    JsonResult json = new JsonResult("SELECT", null, columns, false);
+    json.start(new Page(List.of(vector), texts.length, true));
+    StringBuilder text = new StringBuilder();
+    int shared = 0;
+    while (!json.isComplete()) {
+      if (!json.fillFromPart()) {
+        List<? extends Runnable> parts = json.share();
+        parts.reversed().forEach(Runnable::run);
+        shared += parts.size();
+        if (parts.isEmpty()) {
+          json.fill(10_000);
+        }
+      }
+      text.append(UTF_8.decode(json.take()));
+    }
+
+    assertThat(shared).isGreaterThan(8);
+    assertThat(text.toString()).isEqualTo(encode(ValueType.TEXT, vector));
   }
 
   private static JsonNode rows(ValueType type, Vector vector) {

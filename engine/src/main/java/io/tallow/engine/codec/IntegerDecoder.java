@@ -76,15 +76,25 @@ public final class IntegerDecoder {
     long chainMask = reconstruction.chainMask();
     int position = 0;
     int i = to - 1;
-    if (chainMask != 0 && width <= Bits.WIDEST_AT_ONCE / 4) {
-      // A sensor's usual steps are so small that one read has four of them.
-      long mask = (1L << width) - 1;
-      for (; i - 3 >= from; i -= 4, position += 4 * width) {
+    long mask = (1L << width) - 1;
+    // A sensor's usual residuals are so small that one read has four of them.
+    int lastOfFour = width <= Bits.WIDEST_AT_ONCE / 4 ? from + 3 : to;
+    if (chainMask != 0) {
+      for (; i >= lastOfFour; i -= 4, position += 4 * width) {
         long bits = Bits.peek(bytes, start, position);
         values[i] = base -= ((bits & mask) + center) * factor;
         values[i - 1] = base -= (((bits >>>= width) & mask) + center) * factor;
         values[i - 2] = base -= (((bits >>>= width) & mask) + center) * factor;
         values[i - 3] = base -= (((bits >>> width) & mask) + center) * factor;
+      }
+    } else {
+      long level = base - center * factor;
+      for (; i >= lastOfFour; i -= 4, position += 4 * width) {
+        long bits = Bits.peek(bytes, start, position);
+        values[i] = level - (bits & mask) * factor;
+        values[i - 1] = level - ((bits >>>= width) & mask) * factor;
+        values[i - 2] = level - ((bits >>>= width) & mask) * factor;
+        values[i - 3] = level - ((bits >>> width) & mask) * factor;
       }
     }
     for (; i >= from; i--) {

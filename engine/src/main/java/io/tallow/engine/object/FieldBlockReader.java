@@ -10,6 +10,10 @@ import java.util.Arrays;
 
 /** Steps forward through the entries that {@link FieldBlockWriter} wrote, and decodes them. */
 final class FieldBlockReader {
+  private static final int CACHE_LINE = 64;
+  private static final int TOUCHED_BYTES = 2048;
+  private static final int LARGE_ENTRY_BYTES = 512;
+
   private final FieldKind kind;
   private final Decoders decoders;
   private final ByteSource block = new ByteSource();
@@ -19,6 +23,11 @@ final class FieldBlockReader {
   private boolean sparse;
   private int seriesChunk;
   private int seriesPosition;
+  private int touchedUntil;
+
+  /** Keeps the compiler from dropping the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
 
   FieldBlockReader(FieldKind kind, Decoders decoders) {
     this.kind = kind;
@@ -31,6 +40,8 @@ final class FieldBlockReader {
     entryChunk = -1;
     seriesChunk = -1;
     seriesPosition = start;
+    entryStart = start;
+    touchedUntil = start + 1;
   }
 
   /** Stands on a chunk's entry, if it has one. It may go back as far as {@code firstChunk}. */
@@ -44,12 +55,29 @@ final class FieldBlockReader {
         seriesChunk = entryChunk;
         seriesPosition = block.position();
       }
+      if (block.position() >= touchedUntil && block.position() - entryStart < LARGE_ENTRY_BYTES) {
+        touchAhead();
+      }
       long header = block.getUnsigned();
       entryChunk += (header & FieldBlockWriter.SKIPS) == 0 ? 1 : 1 + block.getCount();
       sparse = (header & FieldBlockWriter.SPARSE) != 0;
       entryStart = block.skip((int) (header >>> FieldBlockWriter.FLAG_BITS));
     }
     return entryChunk == chunk;
+  }
+
+  /**
+   * Each entry's header says where the next is, so stepping over them waits for memory every time.
+   * Touching the next cache lines first overlaps those waits.
+   */
+  private void touchAhead() {
+    byte[] page = block.array();
+    touchedUntil = Math.min(blockEnd, block.position() + TOUCHED_BYTES);
+    int sum = 0;
+    for (int at = block.position(); at < touchedUntil; at += CACHE_LINE) {
+      sum += page[at];
+    }
+    touched = sum;
   }
 
   /** Appends the entry's samples from one row of its chunk up to another. */

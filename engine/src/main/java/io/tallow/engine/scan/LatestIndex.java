@@ -31,6 +31,9 @@ final class LatestIndex {
   /** Unless they lie in so many blocks, as those of many objects or fields do. */
   private static final int FEWEST_BLOCKS = 128;
 
+  /** Finding a series' last values in objects costs about ten times as much as copying them. */
+  private static final int COST_WITHOUT_ENTRY = 10;
+
   private final Cache<Key, Entry> entries;
 
   /**
@@ -87,7 +90,9 @@ final class LatestIndex {
     Slice lighten(Slice slice, WorkEstimate estimate) {
       Entry entry = entries.getIfPresent(keyOf(slice));
       if (entry == null || !entry.isStartFor(slice)) {
-        return slice;
+        // The estimate for some series already counts all others of their stripes.
+        long cost = plan.readsEverySeries() ? COST_WITHOUT_ENTRY : 1;
+        return new Slice(slice.view(), slice.objects(), slice.selection(), slice.work() * cost);
       }
       long work =
           (long) entry.rows.size() * estimate.perSeries()

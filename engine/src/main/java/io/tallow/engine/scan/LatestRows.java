@@ -32,6 +32,7 @@ final class LatestRows {
   private static final int BYTES_PER_TAG = 48;
   private static final long BYTES_PER_PLACE = 17;
   private static final long BATCH_BYTES = 1 << 20;
+  private static final int MOST_SHARED_VALUES = 512;
 
   /** The rows' own times first, and then the fields. Each has one place for each series. */
   private final Samples[] columns;
@@ -58,11 +59,11 @@ final class LatestRows {
       for (int i = 0; i < values.length; i++) {
         ByteSource tagSet = new ByteSource(tagSets.array(), starts.getInt(i));
         int length = SeriesKey.findTag(tagSet, starts.getInt(i + 1) - starts.getInt(i), tagId);
+        String value = length < 0 ? null : reader.read(tagSet.array(), tagSet.position(), length);
         values[i] =
-            length < 0
-                ? null
-                : distinct.computeIfAbsent(
-                    reader.read(tagSet.array(), tagSet.position(), length), text -> text);
+            value == null || distinct.size() == MOST_SHARED_VALUES
+                ? value
+                : distinct.computeIfAbsent(value, text -> text);
       }
       return new Vector.Texts(values, values.length);
     }

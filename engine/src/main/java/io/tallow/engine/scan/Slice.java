@@ -99,7 +99,9 @@ public record Slice(RegionView view, List<Tile.Indexed> objects, Selection selec
         selection,
         loadsOf(objects, selection),
         cutter,
-        (part, stripes) -> new Slice(view, objects, part, 0).addByWork(stripes, estimate, slices));
+        (part, stripes) ->
+            new Slice(view, objects, part, 0)
+                .addByWork(stripes, selection.keys(), estimate, slices));
     return slices;
   }
 
@@ -130,27 +132,57 @@ public record Slice(RegionView view, List<Tile.Indexed> objects, Selection selec
     halves.forEach(half -> forEachFitting(half, Cutter.within(half, stripes), cutter, action));
   }
 
-  private void addByWork(List<Cutter.Load> stripes, WorkEstimate estimate, List<Slice> slices) {
+  /** Takes the keys that were wanted before any cut. */
+  private void addByWork(
+      List<Cutter.Load> stripes, KeyRange wanted, WorkEstimate estimate, List<Slice> slices) {
     stripes.sort(Comparator.comparingLong(stripe -> stripe.extent().lastKey()));
+    List<KeyRange> parts = partsByWork(stripes, estimate);
+    double[] works = new double[parts.size()];
+    int last = 0;
+    for (int i = 0; i < stripes.size(); i++) {
+      Extent extent = stripes.get(i).extent();
+      while (last + 1 < works.length && parts.get(last).last() < extent.lastKey()) {
+        last++;
+      }
+      // A short run's stripe has many series, and so reaches into several parts.
+      double density = estimate.ofStored(extent, selection) / keysWithin(wanted, extent);
+      for (int at = last; at >= 0 && parts.get(at).last() >= extent.firstKey(); at--) {
+        works[at] += density * keysWithin(parts.get(at), extent);
+      }
+    }
+    for (int i = 0; i < works.length; i++) {
+      part(parts.get(i), Math.round(works[i])).addWithUnflushed(estimate, slices);
+    }
+  }
+
+  private static double keysWithin(KeyRange range, Extent extent) {
+    long span =
+        Math.min(range.last(), extent.lastKey()) - Math.max(range.first(), extent.firstKey());
+    // The span is unsigned.
+    return 2.0 * (double) (span >>> 1) + 1;
+  }
+
+  /** Takes the stripes in order of their last keys. */
+  private List<KeyRange> partsByWork(List<Cutter.Load> stripes, WorkEstimate estimate) {
     // Each slice visits every object, so with many objects slices must be larger to pay.
-    long enoughWork = WORK * Math.ceilDiv(objects.size(), 4);
+    long enoughWork = WORK * Math.ceilDiv(objects.size(), 8);
+    List<KeyRange> parts = new ArrayList<>(1);
     long first = selection.keys().first();
     long stored = 0;
-    for (int i = 0; i < stripes.size(); i++) {
+    for (int i = 0; i + 1 < stripes.size(); i++) {
       Extent extent = stripes.get(i).extent();
       stored += estimate.ofStored(extent, selection);
       long last = extent.lastKey();
-      boolean canCut =
-          last < selection.keys().last()
-              && i + 1 < stripes.size()
-              && stripes.get(i + 1).extent().lastKey() > last;
-      if (canCut && stored >= enoughWork) {
-        part(new KeyRange(first, last), stored).addWithUnflushed(estimate, slices);
+      if (stored >= enoughWork
+          && last < selection.keys().last()
+          && stripes.get(i + 1).extent().lastKey() > last) {
+        parts.add(new KeyRange(first, last));
         first = last + 1;
         stored = 0;
       }
     }
-    part(new KeyRange(first, selection.keys().last()), stored).addWithUnflushed(estimate, slices);
+    parts.add(new KeyRange(first, selection.keys().last()));
+    return parts;
   }
 
   private Slice part(KeyRange keys, long itsWork) {

@@ -72,7 +72,10 @@ java -Dtallow.unasked=true io.tallow.engine.EngineBenchmark 6000 20 0 7 48 3    
 
 **Writes pay for it.** A row now goes to its series' place, not to the end of a page. Replaying the largest tails that a node keeps, 48 MB, should thus take about 30 ms longer, or 60 with the quick compiler alone.
 With 50 rows a series, apply and flush together hardly changed. A whole server on three shared cores showed no gain in ingest, even with the quicker parser. In four pairs of runs, wide rows took 108, 106, 134 and 150 ns a sample in 0.5.1, and 90, 136, 135 and 168 now.
-Narrow ones took 1,362 and 2,161, against 1,690 and 1,639. Only a quiet machine can say whether that hides a gain or a loss. The goal of 12 ns for a scan was missed.
+Narrow ones took 1,362 and 2,161, against 1,690 and 1,639. The goal of 12 ns for a scan was missed.
+
+Those runs had compared different minutes of a busy machine. So both servers were then run side by side on the same cores, and were sent the same requests in turns of a few seconds, with the processor time of each thread counted.
+In three such runs a wide sample took 116, 108 and 107 ns in 0.5.1, and 110, 99 and 97 now: a gain of 5 to 10%. The workers' part fell from 70-73 ns to 53-59, and that of the node's loop rose from 7-8 to 13-14.
 
 Ten turbines' unflushed year, by `tallow bench peers --workload year --hosts 100`, once each: a sum fell from 183 ms to 21, and the five other analyses by 2.5 to 12 times.
 

@@ -1,6 +1,5 @@
 package io.tallow.gateway.endpoints;
 
-import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.http.HttpCall;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Pulls a result's pages, and encodes them no faster than the client reads. */

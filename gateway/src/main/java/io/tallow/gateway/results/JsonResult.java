@@ -1,13 +1,13 @@
 package io.tallow.gateway.results;
 
-import io.tallow.model.bytes.ByteSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallow.model.bytes.ByteSink;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -51,7 +51,9 @@ public final class JsonResult extends ResultEncoder {
 
     @Override
     public void run() {
-      end = new JsonRows(columns, page, showsNanBits).write(from, to, true, widestRow, enoughBytes, bytes);
+      end =
+          new JsonRows(columns, page, showsNanBits)
+              .write(from, to, true, widestRow, enoughBytes, bytes);
     }
   }
 
@@ -98,7 +100,8 @@ public final class JsonResult extends ResultEncoder {
     if (Math.max(rowBytes, widestRow) > WIDEST_SHARED_ROW) {
       return List.of();
     }
-    long room = Math.min(MOST_BYTES_AHEAD, (long) page.size() * columns.size() * BYTES_AHEAD_PER_VALUE);
+    long room =
+        Math.min(MOST_BYTES_AHEAD, (long) page.size() * columns.size() * BYTES_AHEAD_PER_VALUE);
     int count = (int) Math.min(page.size() - row, room / rowBytes);
     int partCount = (int) Math.min(USUAL_PARTS, count * rowBytes / FEWEST_BYTES_OF_PART);
     for (int i = 0; partCount > 1 && i < partCount; i++) {
@@ -109,7 +112,9 @@ public final class JsonResult extends ResultEncoder {
     return List.copyOf(parts);
   }
 
-  /** Makes the next part's bytes wait to be taken, as no others may. Returns false if none is left. */
+  /**
+   * Makes the next part's bytes wait to be taken, as no others may. Returns false if none is left.
+   */
   public boolean fillFromPart() {
     Part part = parts.poll();
     if (part == null) {

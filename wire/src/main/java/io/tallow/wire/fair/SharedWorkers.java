@@ -1,11 +1,11 @@
 package io.tallow.wire.fair;
 
-import org.jspecify.annotations.Nullable;
-import io.tallow.wire.runtime.WorkerThreads;
 import io.tallow.wire.fair.FairQueue.Turn;
 import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.WorkerThreads;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** A node's worker threads. Each task is one turn, and should be short. It is thread-safe. */
 public final class SharedWorkers {

@@ -1,9 +1,9 @@
 package io.tallow.wire.netty;
 
-import io.tallow.wire.runtime.WorkerThreads;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tallow.wire.runtime.WorkerThreads;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;

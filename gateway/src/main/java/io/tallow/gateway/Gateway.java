@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
+import io.tallow.gateway.alerts.Alerts;
 import io.tallow.gateway.console.ConsoleEndpoints;
 import io.tallow.gateway.endpoints.ClockEndpoints;
 import io.tallow.gateway.endpoints.FlushEndpoints;
@@ -60,6 +61,9 @@ public final class Gateway {
    */
   private static final int HEAP_PER_BUDGET = 3;
 
+  /** All of a gateway's alarms are listed in one message. */
+  private static final long MOST_BYTES_OF_ALARMS = 128 << 20;
+
   private final Loop loop;
   private final GatewayConfig config;
   private final Resources resources;
@@ -74,6 +78,8 @@ public final class Gateway {
   private final Writer writer;
   private final SpillSpace spills;
   private final Backends backends;
+  private final MemoryBudget alarms;
+  private final Alerts alerts;
   private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
   private final HttpServer http;
   private final StallGuard stalls;
@@ -112,6 +118,12 @@ public final class Gateway {
     spills = new SpillSpace(loop, volume);
     backends = new Backends(router, writer, authenticator, resources, statements, spills);
 
+    alarms =
+        new MemoryBudget(
+            "a gateway's memory for alarms",
+            Math.min(budget / 4, MOST_BYTES_OF_ALARMS),
+            ErrorCode.LIMIT_EXCEEDED);
+    alerts = new Alerts(router, engine, backends, alarms, config.alertmanagers());
     new WriteEndpoints(router.loop(), writer, workers, latencies).addTo(endpoints);
     new HandshakeEndpoints(this::wantsClients).addTo(endpoints);
     new InfluxQlEndpoint(router, engine, backends).addTo(endpoints);
@@ -207,6 +219,8 @@ public final class Gateway {
     metrics.add(Resources.held("connections", buffers));
     metrics.add(statements.refusals());
     metrics.add(spills.metric());
+    metrics.add(Resources.held("alarms", alarms));
+    metrics.addAll(alerts.metrics());
     return metrics;
   }
 

@@ -1,8 +1,10 @@
 package io.tallow.gateway;
 
 import io.netty.handler.ssl.SslContext;
+import io.tallow.gateway.alerts.Alertmanager;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBytes the heap that the gateway may assume is its own
  * @param slowQuery a statement that works for longer is logged
  * @param keepResults how long the coordinators keep an idempotency key
+ * @param alertmanagers where alarms go
  */
 public record GatewayConfig(
     InetSocketAddress http,
@@ -22,7 +25,8 @@ public record GatewayConfig(
     long memoryBytes,
     int cores,
     Duration slowQuery,
-    Duration keepResults) {
+    Duration keepResults,
+    List<Alertmanager> alertmanagers) {
   public static final Duration DEFAULT_SLOW_QUERY = Duration.ofSeconds(1);
 
   @Override

@@ -75,7 +75,8 @@ abstract class GatewayOnPorts {
             memoryBytes,
             Runtime.getRuntime().availableProcessors(),
             GatewayConfig.DEFAULT_SLOW_QUERY,
-            Duration.ofMinutes(15));
+            Duration.ofMinutes(15),
+            List.of());
     gateway =
         new Gateway(
             loop,

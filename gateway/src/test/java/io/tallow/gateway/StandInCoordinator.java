@@ -206,6 +206,8 @@ public final class StandInCoordinator {
             0,
             null,
             null,
+            null,
+            List.of(),
             null);
     return poll.thenApply(_ -> feeding ? deltaSince(since) : nothing);
   }
@@ -225,6 +227,8 @@ public final class StandInCoordinator {
         0,
         null,
         null,
+        null,
+        List.of(),
         null);
   }
 

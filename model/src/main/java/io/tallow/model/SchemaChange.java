@@ -22,6 +22,7 @@ public sealed interface SchemaChange {
       case Block block ->
           !block.changes().isEmpty() && block.changes().stream().allMatch(SchemaChange::onlyAdds);
       case CreateView view -> !view.orReplace();
+      case CreateAlert alert -> !alert.orReplace();
       case AlterTable alter ->
           alter.actions().stream().allMatch(AlterAction.AddColumn.class::isInstance);
       default -> false;
@@ -282,4 +283,20 @@ public sealed interface SchemaChange {
 
   @Since(5)
   record RenameView(String database, String name, String newName) implements SchemaChange {}
+
+  /** A change to one alert. It touches no table, and is no part of a block. */
+  sealed interface OfAlert extends SchemaChange {
+    String name();
+  }
+
+  @Since(6)
+  record CreateAlert(String database, String name, Alert.Rule rule, boolean orReplace)
+      implements OfAlert {}
+
+  /** Pauses or resumes an alert. */
+  @Since(6)
+  record AlterAlert(String database, String name, boolean paused) implements OfAlert {}
+
+  @Since(6)
+  record DropAlert(String database, String name, boolean ifExists) implements OfAlert {}
 }

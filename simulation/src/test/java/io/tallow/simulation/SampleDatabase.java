@@ -90,6 +90,9 @@ final class SampleDatabase {
           "CREATE MATERIALIZED VIEW w AS SELECT date_bin(INTERVAL '1 second', time) AS time, k, max(m) FROM t GROUP BY 1, 2",
           "ALTER MATERIALIZED VIEW v SET (ttl = '30 minutes')",
           "DROP MATERIALIZED VIEW v",
+          "CREATE OR REPLACE ALERT high EVERY '1 minute' AS SELECT k, max(m) FROM t GROUP BY k",
+          "ALTER ALERT high PAUSE",
+          "DROP ALERT high",
           "ALTER DATABASE $db SET (undrop_window = 'none')",
           "ALTER DATABASE $db SET (max_series = 1000)",
           "ALTER DATABASE $db SET (ttl = '2 days')",
@@ -113,6 +116,8 @@ final class SampleDatabase {
     for (String statement : TABLES) {
       assertThat(world.await(send(client, statement)).error()).as(statement).isEmpty();
     }
+    Answer alert = world.await(send(client, "CREATE ALERT high EVERY '1 hour' AS SELECT k FROM t"));
+    assertThat(alert.error()).matches("|this needs cluster version 6.*");
   }
 
   private SampleDatabase(SampleDatabase source, String name) {
@@ -168,6 +173,9 @@ final class SampleDatabase {
     }
     List<String> lines = new ArrayList<>();
     DEFINITIONS.forEach(query -> read(client, query).forEach(row -> lines.add(row.toString())));
+    // Its second column says whether it is paused, as every restored alert is.
+    read(client, "SHOW ALERTS")
+        .forEach(row -> lines.add("alert " + row.getFirst() + row.subList(2, row.size())));
     for (List<Object> table : read(client, tables)) {
       if (table.contains("BASE TABLE")) {
         lines.add(

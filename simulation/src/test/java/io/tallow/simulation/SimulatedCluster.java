@@ -135,7 +135,13 @@ final class SimulatedCluster {
   private UnaryOperator<Request<?>> rewrite = request -> request;
   private ObjLongConsumer<LogRecord> logWatcher = (_, _) -> {};
 
+  final SimulatedAlertmanager alertmanager;
+
+  /** Set it before any node has started. It changes the order of a seed's events. */
+  boolean runsAlerts;
+
   SimulatedCluster(World world, IdealConsensus consensus) {
+    alertmanager = new SimulatedAlertmanager(world);
     this.world = world;
     this.consensus = consensus;
     add(Role.COORDINATOR, 3);
@@ -507,6 +513,9 @@ final class SimulatedCluster {
       case GATEWAY -> {
         if (own == null) {
           routers.put(machine, new Router(loop, network, identity, coordinators));
+          if (runsAlerts) {
+            alertmanager.serve(machine, routers.get(machine));
+          }
           routers.get(machine).start();
         } else {
           startGateway(machine, loop, network, identity, own);
@@ -533,7 +542,8 @@ final class SimulatedCluster {
             1 << 30,
             own.count(),
             Duration.ofDays(1),
-            Duration.ofMinutes(15));
+            Duration.ofMinutes(15),
+            List.of(alertmanager.seenFrom(machine)));
     var gateway =
         new Gateway(
             loop,

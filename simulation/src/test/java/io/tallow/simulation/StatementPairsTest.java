@@ -85,6 +85,7 @@ final class StatementPairsTest {
 
   private static void note(SchemaChange change, Set<Class<?>> seen) {
     seen.add(change.getClass());
+    seen.addAll(List.of(change.getClass().getInterfaces()));
     switch (change) {
       case SchemaChange.Block block -> block.changes().forEach(each -> note(each, seen));
       case SchemaChange.AlterTable alter ->

@@ -286,22 +286,26 @@ final class TextClient {
   }
 
   private Front frontOf(Router router) {
-    return fronts.computeIfAbsent(
-        router,
-        _ -> {
-          var door = new Door(router.loop(), 2);
-          var writer = new Writer(router, door);
-          var tokens = new Authenticator(router.mirror(), ROOT);
-          Loop loop = router.loop();
-          var memory = new MemoryBudget("memory", 1 << 30, ErrorCode.LIMIT_EXCEEDED);
-          var resources =
-              new Resources(door, new SharedLoop(loop), new SharedWorkers(loop, 2), memory, memory);
-          var statements = new Statements(router, new Latencies(router), Duration.ofDays(1));
-          var spills = new SpillSpace(loop, world.machine(router.self().name()).volume());
-          return new Front(
-              writer,
-              new Backends(router, writer, tokens, resources, statements, spills),
-              new InfluxQl(SqlLimits.DEFAULT));
-        });
+    return fronts.computeIfAbsent(router, _ -> newFront(world, router));
+  }
+
+  static Backends newBackends(World world, Router router) {
+    return newFront(world, router).backends();
+  }
+
+  private static Front newFront(World world, Router router) {
+    var door = new Door(router.loop(), 2);
+    var writer = new Writer(router, door);
+    var tokens = new Authenticator(router.mirror(), ROOT);
+    Loop loop = router.loop();
+    var memory = new MemoryBudget("memory", 1 << 30, ErrorCode.LIMIT_EXCEEDED);
+    var resources =
+        new Resources(door, new SharedLoop(loop), new SharedWorkers(loop, 2), memory, memory);
+    var statements = new Statements(router, new Latencies(router), Duration.ofDays(1));
+    var spills = new SpillSpace(loop, world.machine(router.self().name()).volume());
+    return new Front(
+        writer,
+        new Backends(router, writer, tokens, resources, statements, spills),
+        new InfluxQl(SqlLimits.DEFAULT));
   }
 }

@@ -380,7 +380,16 @@ public final class SqlEngine {
       List<Argument> arguments,
       @Nullable String idempotencyKey) {
     var definitions = new Definitions(session, queries, arguments);
-    if (!(definition instanceof Definition.CreateView create)) {
+    Definition.CreateView create =
+        switch (definition) {
+          case Definition.CreateView view -> view;
+          // An alert may read what a view may read.
+          case Definition.CreateAlert alert ->
+              new Definition.CreateView(
+                  alert.name(), List.of(), alert.query(), alert.text(), alert.orReplace());
+          default -> null;
+        };
+    if (create == null) {
       return definitions.run(definition, null, idempotencyKey);
     }
     // A table that the query names may have come or gone since, and so may a column that * stands
@@ -400,7 +409,11 @@ public final class SqlEngine {
             failure == null
                 ? definitions.run(definition, view, idempotencyKey)
                 : SchemaChanges.refuse(
-                    session, create.name(), SchemaChanges.command(create), failure, idempotencyKey))
+                    session,
+                    create.name(),
+                    SchemaChanges.command(definition),
+                    failure,
+                    idempotencyKey))
         .thenCompose(result -> result);
   }
 

@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.Alert;
 import io.tallow.model.Column;
 import io.tallow.model.Database;
 import io.tallow.model.Declaration;
@@ -27,6 +28,13 @@ public final class CatalogBytes {
 
   public static long of(Token token) {
     return ENTRY + ofName(token.name()) + ofName(token.hash());
+  }
+
+  public static long of(Alert alert) {
+    return ENTRY
+        + ofName(alert.name())
+        + ofName(alert.rule().query())
+        + alert.rule().key().stream().mapToLong(CatalogBytes::ofName).sum();
   }
 
   public static long of(TableSchema table) {

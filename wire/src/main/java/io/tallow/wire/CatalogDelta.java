@@ -1,7 +1,9 @@
 package io.tallow.wire;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import io.tallow.model.Alert;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
@@ -15,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * regions and uncommitted tables never appear.
  *
  * @param complete true when this is the whole catalog, and replaces what the receiver has
- * @param removed the ids of databases, tables, regions and tokens that are gone; they share one
- *     sequence
+ * @param removed the ids of databases, tables, regions, tokens and alerts that are gone; they share
+ *     one sequence
  * @param revisions changed tables of which the receiver has the version before
  * @param version the committed cluster version
  * @param page null unless this is only a part of the answer
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param gateways those on record, in a complete answer
  * @param packed further tables and routes
  * @param referral in place of any answer: a follower to ask for it, as of {@code index} or later
+ * @param evaluators the gateways that share the alerts, or null if they are as before
  */
 public record CatalogDelta(
     long index,
@@ -39,8 +42,22 @@ public record CatalogDelta(
     @Since(value = 4, hint = true) long mostRowBytes,
     @Since(value = 4, hint = true) @Nullable List<Address> gateways,
     @Since(5) @Nullable PackedEntries packed,
-    @Since(5) @Nullable Address referral)
+    @Since(5) @Nullable Address referral,
+    @Since(value = 6, hint = true) List<Alert> alerts,
+    @Since(value = 6, hint = true) @Nullable List<Evaluator> evaluators)
     implements SharedReply {
+  public CatalogDelta {
+    // A coordinator of 0.5.1 sends none.
+    alerts = requireNonNullElse(alerts, List.of());
+  }
+
+  /** A gateway on record, whether or not it runs. */
+  @Since(value = 6, hint = true)
+  public record Evaluator(String name, String host, Address address) {
+    public static Evaluator of(NodeIdentity gateway) {
+      return new Evaluator(gateway.name(), gateway.host(), gateway.address());
+    }
+  }
 
   /** One of the parts of a large answer, counted from 0. Only its maker knows the edition. */
   public record Page(long edition, int number, int count) {
@@ -62,6 +79,16 @@ public record CatalogDelta(
       int version,
       long mostRowBytes,
       @Nullable List<Address> gateways) {
+    return toFill(index, complete, version, mostRowBytes, gateways, null);
+  }
+
+  public static CatalogDelta toFill(
+      long index,
+      boolean complete,
+      int version,
+      long mostRowBytes,
+      @Nullable List<Address> gateways,
+      @Nullable List<Evaluator> evaluators) {
     return new CatalogDelta(
         index,
         complete,
@@ -76,12 +103,14 @@ public record CatalogDelta(
         mostRowBytes,
         gateways,
         null,
-        null);
+        null,
+        new ArrayList<>(),
+        evaluators);
   }
 
   /** Returns the same answer with empty lists, which can be added to. */
   public CatalogDelta emptied() {
-    return toFill(index, complete, version, mostRowBytes, gateways);
+    return toFill(index, complete, version, mostRowBytes, gateways, evaluators);
   }
 
   public CatalogDelta as(Page part) {
@@ -99,7 +128,9 @@ public record CatalogDelta(
         mostRowBytes,
         gateways,
         packed,
-        referral);
+        referral,
+        alerts,
+        evaluators);
   }
 
   /** Returns the same answer with these in place of its tables and routes. */
@@ -118,7 +149,9 @@ public record CatalogDelta(
         mostRowBytes,
         gateways,
         entries,
-        null);
+        null,
+        alerts,
+        evaluators);
   }
 
   public static CatalogDelta referralTo(Address follower, long leastIndex) {
@@ -136,7 +169,9 @@ public record CatalogDelta(
         0,
         null,
         null,
-        follower);
+        follower,
+        List.of(),
+        null);
   }
 
   public void addAll(CatalogDelta part) {
@@ -144,6 +179,7 @@ public record CatalogDelta(
     tables.addAll(part.tables);
     routes.addAll(part.routes);
     tokens.addAll(part.tokens);
+    alerts.addAll(part.alerts);
     removed.addAll(part.removed);
     revisions.addAll(part.revisions);
   }

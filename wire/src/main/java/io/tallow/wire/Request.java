@@ -10,6 +10,7 @@ public sealed interface Request<R>
         DiskRequest,
         RaftRequest,
         GatewayRequest,
+        AlertRequest,
         ArchivistRequest {
   /**
    * Says whether this carries or fetches megabytes. It then travels on a connection of its own, so

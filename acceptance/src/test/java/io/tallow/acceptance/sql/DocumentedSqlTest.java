@@ -48,6 +48,7 @@ class DocumentedSqlTest {
       strings = {
         "migrations.md",
         "archive.md",
+        "alerts.md",
         "locks.md",
         "clients.md",
         "collectors.md",
@@ -64,7 +65,9 @@ class DocumentedSqlTest {
     String database = cluster.newDatabase();
     cluster
         .http()
-        .store(database, "turbines,farm=marge power=817.6\nup,job=farm,instance=a value=1\n");
+        .store(
+            database,
+            "turbines,farm=marge,turbine=t01 power=817.6,oil=61\nup,job=farm,instance=a value=1\n");
 
     try (Connection connection = cluster.connect(database);
         Statement session = connection.createStatement()) {

@@ -1,5 +1,7 @@
 package io.tallow.cli.cluster;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.tallow.cli.common.ConfigFile;
 import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NetworkOptions;
@@ -244,6 +246,9 @@ final class UpCommand implements Callable<Integer> {
     List<String> options =
         new ArrayList<>(
             current.map(Layout::options).orElse(List.of("--copies=" + Math.min(3, mostCopies))));
+    // A repeated option would otherwise add to what the cluster had before.
+    Set<String> given = shared.arguments().stream().map(UpCommand::nameOf).collect(toSet());
+    options.removeIf(option -> given.contains(nameOf(option)));
     options.addAll(shared.arguments());
     SharedOptions merged = SharedOptions.parse(options);
     if (merged.copies() > mostCopies) {
@@ -308,5 +313,9 @@ final class UpCommand implements Callable<Integer> {
 
   private static int hostsOf(List<Member> nodes) {
     return (int) nodes.stream().map(Member::host).distinct().count();
+  }
+
+  private static String nameOf(String option) {
+    return option.split("=", 2)[0];
   }
 }

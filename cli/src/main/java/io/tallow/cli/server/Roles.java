@@ -226,7 +226,8 @@ final class Roles {
             whole ? heap() / 4 : heap(),
             Runtime.getRuntime().availableProcessors(),
             Objects.requireNonNullElse(shared.slowQuery, GatewayConfig.DEFAULT_SLOW_QUERY),
-            Objects.requireNonNullElse(shared.keepResults, CoordinatorConfig.DEFAULT_KEEP_RESULTS));
+            Objects.requireNonNullElse(shared.keepResults, CoordinatorConfig.DEFAULT_KEEP_RESULTS),
+            shared.alertmanagers());
     var node = new Gateway(loop, network, volume, self, coordinators, config);
     node.start(loop);
     // Requests in flight are answered first, so that a planned restart fails none.

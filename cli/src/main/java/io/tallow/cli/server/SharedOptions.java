@@ -2,9 +2,12 @@ package io.tallow.cli.server;
 
 import io.tallow.cli.common.Units;
 import io.tallow.coordinator.LogQuorum;
+import io.tallow.gateway.alerts.Alertmanager;
+import io.tallow.gateway.alerts.HttpAlertmanager;
 import io.tallow.wire.netty.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -118,6 +121,20 @@ public final class SharedOptions {
       description = "Gateways log each statement that works for longer. Default: 1s.")
   @Nullable Duration slowQuery;
 
+  @Option(
+      names = "--alertmanager",
+      paramLabel = "URL",
+      split = ",",
+      description = "An Alertmanager to which gateways send alarms. It may be repeated.")
+  @Nullable List<URI> alertmanagers;
+
+  List<Alertmanager> alertmanagers() {
+    return Objects.requireNonNullElse(alertmanagers, List.<URI>of()).stream()
+        .distinct()
+        .<Alertmanager>map(HttpAlertmanager::new)
+        .toList();
+  }
+
   public static Set<String> names() {
     return CommandSpec.forAnnotatedObject(new SharedOptions()).optionsMap().keySet();
   }
@@ -133,6 +150,7 @@ public final class SharedOptions {
         case Path path -> arguments.add(option.longestName() + "=" + path.toAbsolutePath());
         case Duration time -> arguments.add(option.longestName() + "=" + spell(time));
         case Long megabytes -> arguments.add(option.longestName() + "=" + megabytes + "m");
+        case List<?> all -> all.forEach(each -> arguments.add(option.longestName() + "=" + each));
         default -> arguments.add(option.longestName() + "=" + value);
       }
     }
@@ -167,6 +185,7 @@ public final class SharedOptions {
     if (repairMegabytes != null && (repairMegabytes < 1 || repairMegabytes > 64 << 10)) {
       throw new IllegalArgumentException("--repair-rate must be from 1m to 64g");
     }
+    var _ = alertmanagers();
     if ((clientCertificate == null) != (clientKey == null)) {
       throw new IllegalArgumentException("--client-certificate and --client-key go together");
     }

@@ -96,7 +96,8 @@ final class SchemaRequests {
   private static boolean onlyCreates(SchemaChange change) {
     return change instanceof SchemaChange.CreateTable
         || change instanceof SchemaChange.Refusal
-        || (change instanceof SchemaChange.CreateView view && !view.orReplace());
+        || (change instanceof SchemaChange.CreateView view && !view.orReplace())
+        || (change instanceof SchemaChange.CreateAlert alert && !alert.orReplace());
   }
 
   private static boolean isWithinDatabase(SchemaChange change) {
@@ -160,6 +161,7 @@ final class SchemaRequests {
         || change instanceof SchemaChange.DropTable
         || change instanceof SchemaChange.DropView
         || change instanceof SchemaChange.PurgeTable
+        || change instanceof SchemaChange.DropAlert
         || (change instanceof SchemaChange.Block block
             && block.changes().stream().allMatch(SchemaRequests::frees));
   }

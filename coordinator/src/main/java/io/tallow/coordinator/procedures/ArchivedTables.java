@@ -58,7 +58,8 @@ public final class ArchivedTables {
             null,
             TimeUnit.NANOSECONDS.toMillis(checkpoint.wallNanos()),
             members,
-            checkpoint.tokens()));
+            checkpoint.tokens(),
+            checkpoint.alerts()));
   }
 
   public byte[] tables(int first, int end) {

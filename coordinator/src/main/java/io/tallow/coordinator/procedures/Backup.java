@@ -552,7 +552,8 @@ public sealed interface Backup extends Task {
                   job.startedAtMillis(),
                   schemas,
                   id -> parts.apply(index, id),
-                  tokens),
+                  tokens,
+                  context.catalog().alerts()),
           // That can take minutes, in which a table that was dropped by mistake is brought back.
           header ->
               isOvertaken.getAsBoolean()

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.coordinator.state.Region;
 import io.tallow.disk.backup.BackupFolder;
+import io.tallow.model.Alert;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
@@ -24,6 +25,7 @@ import io.tallow.wire.StorageRequest;
 import io.tallow.wire.Token;
 import io.tallow.wire.runtime.Environment;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -73,7 +75,8 @@ record BackupIndex(BackupFolder folder) {
       @Nullable String clusterId,
       long startedAtMillis,
       @Nullable List<Member> members,
-      @Nullable List<Token> tokens) {
+      @Nullable List<Token> tokens,
+      @Since(value = 6, hint = true) @Nullable List<Alert> alerts) {
     List<Member> databases() {
       return database != null
           ? List.of(new Member(database, tables))
@@ -254,7 +257,8 @@ record BackupIndex(BackupFolder folder) {
       long momentMillis,
       SequencedMap<Database, List<TableSchema>> databases,
       LongFunction<CompletableFuture<List<Part>>> parts,
-      List<Token> tokens) {
+      List<Token> tokens,
+      Collection<Alert> alerts) {
     String edition = job.id() + "-" + Long.toHexString(folder.loop().random().nextLong());
     List<Member> members = new ArrayList<>();
     List<Supplier<CompletableFuture<?>>> writes = new ArrayList<>();
@@ -272,9 +276,13 @@ record BackupIndex(BackupFolder folder) {
       }
     }
     int tables = writes.size();
+    Set<Long> ids = databases.keySet().stream().map(Database::id).collect(Collectors.toSet());
+    List<Alert> own = alerts.stream().filter(alert -> ids.contains(alert.databaseId())).toList();
+    List<Alert> stored = own.isEmpty() ? null : own;
     Header header =
         job.isWholeCluster()
-            ? new Header(FORMAT, null, edition, tables, clusterId, momentMillis, members, tokens)
+            ? new Header(
+                FORMAT, null, edition, tables, clusterId, momentMillis, members, tokens, stored)
             : new Header(
                 FORMAT,
                 members.getFirst().database(),
@@ -283,7 +291,8 @@ record BackupIndex(BackupFolder folder) {
                 clusterId,
                 momentMillis,
                 null,
-                null);
+                null,
+                stored);
     return Parallel.each(folder.loop(), writes.iterator(), Supplier::get).thenApply(_ -> header);
   }
 

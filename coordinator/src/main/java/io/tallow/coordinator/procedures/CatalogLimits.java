@@ -13,6 +13,7 @@ public final class CatalogLimits {
   public static final int TABLES = 20_000;
   public static final int DATABASES = 10_000;
   public static final int TOKENS = 100_000;
+  public static final int ALERTS = 2000;
 
   private static final int REGIONS_OF_A_SMALL_DATABASE = 64;
 

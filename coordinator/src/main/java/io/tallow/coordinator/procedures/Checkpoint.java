@@ -8,6 +8,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Span;
 import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
+import io.tallow.model.Alert;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
 import io.tallow.model.draft.StagedName;
@@ -37,6 +38,7 @@ public final class Checkpoint {
   private final long wallNanos;
   private final long expiryTime;
   private final List<Token> tokens;
+  private final List<Alert> alerts;
   private final List<Database> databases;
   private final Map<Long, TableSchema> tables = new LinkedHashMap<>();
   private final Map<Long, List<Region>> regionsByTable = new LinkedHashMap<>();
@@ -57,6 +59,7 @@ public final class Checkpoint {
     this.databases = databases;
     stamp = state.index() + 1;
     tokens = List.copyOf(state.catalog().tokens());
+    alerts = List.copyOf(state.catalog().alerts());
     tablesOf(state, databases)
         .forEach(table -> {
           tables.put(table.id(), table.schema());
@@ -125,6 +128,10 @@ public final class Checkpoint {
 
   List<Token> tokens() {
     return tokens;
+  }
+
+  List<Alert> alerts() {
+    return alerts;
   }
 
   Stream<Region> regions() {

@@ -337,7 +337,8 @@ final class CheckpointCopy {
                 TimeUnit.NANOSECONDS.toMillis(checkpoint.wallNanos()),
                 checkpoint.schemas(),
                 id -> completedFuture(parts.getOrDefault(id, List.of())),
-                checkpoint.tokens()),
+                checkpoint.tokens(),
+                checkpoint.alerts()),
         header ->
             calls.call(
                 job.folder(),

@@ -22,6 +22,11 @@ public final class Locks {
     return List.copyOf(locks);
   }
 
+  static List<Lock> alert(String database, String alert) {
+    return List.of(
+        Lock.shared("database/" + database), Lock.exclusive("alert/" + database + "." + alert));
+  }
+
   /**
    * For work on only the "rows" or only the "columns" of a table. The two can run side by side, so
    * a collector's new column need not wait for a long UPDATE.

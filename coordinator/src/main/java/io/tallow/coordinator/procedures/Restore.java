@@ -198,7 +198,10 @@ public sealed interface Restore extends Task {
               first,
               null,
               found.point());
-      return context.next(firstStep(job, ttl), new Change.DatabaseSet(made));
+      List<Change> changes = new ArrayList<>(List.of(new Change.DatabaseSet(made)));
+      changes.addAll(
+          new RestoredAlerts(context, header, false).of(List.of(member), made.id(), made.id() + 1));
+      return context.next(firstStep(job, ttl), changes);
     }
   }
 
@@ -241,6 +244,9 @@ public sealed interface Restore extends Task {
                 new Database(job.databaseId() + changes.size(), made.name(), made.options())));
       }
       changes.addAll(tokens);
+      changes.addAll(
+          new RestoredAlerts(context, header, false)
+              .of(header.databases(), firstId, firstId + changes.size()));
       return context.next(firstStep(job, request.ttl()), changes);
     }
   }

@@ -70,6 +70,18 @@ public final class SchemaChanges {
               new UndropTable.Plan(c));
       case SchemaChange.PurgeTable c ->
           onTables("purge_table", c, List.of(c.table()), new PurgeTable(c));
+      case SchemaChange.OfAlert c ->
+          new Submission<>(
+              switch (c) {
+                case SchemaChange.CreateAlert _ -> "create_alert";
+                case SchemaChange.AlterAlert _ -> "alter_alert";
+                case SchemaChange.DropAlert _ -> "drop_alert";
+              },
+              c.database() + "." + c.name(),
+              c.database(),
+              null,
+              Locks.alert(c.database(), c.name()),
+              new ChangeAlert(c));
       default -> ofBlock(SchemaChange.Block.of(change));
     };
   }

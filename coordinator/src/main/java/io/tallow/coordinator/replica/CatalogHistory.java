@@ -4,6 +4,7 @@ import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
+import io.tallow.model.Alert;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.Address;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /** Remembers what changed when, so that a gateway is sent only what it has not seen. */
 public final class CatalogHistory {
@@ -60,7 +62,10 @@ public final class CatalogHistory {
             complete,
             state.version(),
             RowRoom.of(state),
-            complete ? gateways() : null);
+            complete ? gateways() : null,
+            complete || lastChangeById.getOrDefault(ClusterState.EVALUATORS_ID, 0L) > index
+                ? evaluators()
+                : null);
     if (complete) {
       addEverything(delta);
       return delta;
@@ -76,6 +81,14 @@ public final class CatalogHistory {
 
   private List<Address> gateways() {
     return state.nodes(Role.GATEWAY).stream().map(node -> node.identity().address()).toList();
+  }
+
+  private @Nullable List<CatalogDelta.Evaluator> evaluators() {
+    return state.catalog().alerts().isEmpty()
+        ? null
+        : state.nodes(Role.GATEWAY).stream()
+            .map(node -> CatalogDelta.Evaluator.of(node.identity()))
+            .toList();
   }
 
   void changed(long id) {
@@ -104,6 +117,7 @@ public final class CatalogHistory {
     Catalog catalog = state.catalog();
     delta.databases().addAll(catalog.databases());
     delta.tokens().addAll(catalog.tokens());
+    delta.alerts().addAll(catalog.alerts());
     catalog.tables().stream().filter(Table::visible).forEach(t -> delta.tables().add(t.schema()));
     state.regions().all().stream()
         .filter(region -> !region.hidden())
@@ -116,6 +130,7 @@ public final class CatalogHistory {
     Table table = catalog.findTable(id);
     Database database = catalog.findDatabase(id);
     Token token = catalog.findToken(id);
+    Alert alert = catalog.findAlert(id);
     if (region != null && !region.hidden()) {
       delta.routes().add(state.route(region));
     } else if (table != null && table.visible()) {
@@ -124,7 +139,9 @@ public final class CatalogHistory {
       delta.databases().add(database);
     } else if (token != null) {
       delta.tokens().add(token);
-    } else {
+    } else if (alert != null) {
+      delta.alerts().add(alert);
+    } else if (id != ClusterState.EVALUATORS_ID) {
       delta.removed().add(id);
     }
   }

@@ -138,6 +138,7 @@ public final class CatalogPages {
     List<CatalogDelta> cut() {
       deal(CatalogDelta::databases, CatalogBytes::of);
       deal(CatalogDelta::tokens, CatalogBytes::of);
+      deal(CatalogDelta::alerts, CatalogBytes::of);
       deal(CatalogDelta::tables, CatalogBytes::of);
       deal(CatalogDelta::revisions, revision -> CatalogBytes.of(revision.outline()));
       deal(CatalogDelta::routes, _ -> CatalogBytes.REGION / 4);

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.state;
 
+import io.tallow.model.Alert;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -20,7 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Databases, tables and tokens. */
+/** Databases, tables, tokens and alerts. */
 public final class Catalog {
   private record TableName(long databaseId, String name) {
     static TableName of(Table table) {
@@ -36,6 +37,8 @@ public final class Catalog {
   private final IdIndex<Long, Table> droppedByDatabase = new IdIndex<>();
   private final Set<Long> staged = new TreeSet<>();
   private final Map<Long, Token> tokens = new LinkedHashMap<>();
+  private final Map<Long, Alert> alerts = new LinkedHashMap<>();
+  private final IdIndex<Long, Alert> alertsByDatabase = new IdIndex<>();
 
   private final Map<Long, TableRevision> lastRevisions = new HashMap<>();
   private final Map<Long, Long> tableChanges = new HashMap<>();
@@ -132,6 +135,31 @@ public final class Catalog {
 
   public @Nullable Token findToken(long id) {
     return tokens.get(id);
+  }
+
+  public Collection<Alert> alerts() {
+    return Collections.unmodifiableCollection(alerts.values());
+  }
+
+  public List<Alert> alertsOf(long databaseId) {
+    return alertsByDatabase.list(databaseId, alert -> alert);
+  }
+
+  public @Nullable Alert findAlert(long id) {
+    return alerts.get(id);
+  }
+
+  void put(Alert alert) {
+    Alert old = alerts.put(alert.id(), alert);
+    alertsByDatabase.put(alert.databaseId(), alert.id(), alert);
+    charges.add(
+        alert.databaseId(), CatalogBytes.of(alert) - (old == null ? 0 : CatalogBytes.of(old)));
+  }
+
+  void removeAlert(long id) {
+    Alert alert = Objects.requireNonNull(alerts.remove(id), "no such alert");
+    alertsByDatabase.remove(alert.databaseId(), id);
+    charges.add(alert.databaseId(), -CatalogBytes.of(alert));
   }
 
   void put(Database database) {

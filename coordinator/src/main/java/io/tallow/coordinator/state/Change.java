@@ -1,6 +1,7 @@
 package io.tallow.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.model.Alert;
 import io.tallow.model.ChangeScope;
 import io.tallow.model.Database;
 import io.tallow.model.KeyRange;
@@ -100,12 +101,18 @@ public sealed interface Change {
 
   record DatabaseSet(Database database) implements Change {}
 
-  /** Takes the database's tables and tokens with it. */
+  /** Takes the database's tables, tokens and alerts with it. */
   record DatabaseRemoved(long id) implements Change {}
 
   record TokenAdded(Token token) implements Change {}
 
   record TokenRemoved(long id) implements Change {}
+
+  @Since(6)
+  record AlertSet(Alert alert) implements Change {}
+
+  @Since(6)
+  record AlertRemoved(long id) implements Change {}
 
   /** Adds a hidden table. */
   record TablePrepared(TableSchema schema) implements Change {}

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.state;
 
+import io.tallow.model.Alert;
 import io.tallow.model.Database;
 import io.tallow.model.version.Since;
 import io.tallow.model.version.VersionRange;
@@ -52,11 +53,12 @@ public final class ClusterState {
       @Since(5) @Nullable List<RecordedChange> history,
       @Since(5) @Nullable List<PendingTables.Pending> pendingTables,
       @Since(5) @Nullable List<MissedCopies.Miss> missedCopies,
-      @Since(6) @Nullable ArchiveState archive) {
+      @Since(6) @Nullable ArchiveState archive,
+      @Since(6) @Nullable List<Alert> alerts) {
     public static final Image EMPTY =
         new Image(
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
-            List.of(), List.of(), null, false, null, null, null, null, null, null);
+            List.of(), List.of(), null, false, null, null, null, null, null, null, null);
 
     public Image with(List<Table> otherTables, List<Region> otherRegions) {
       return new Image(
@@ -79,9 +81,13 @@ public final class ClusterState {
           history,
           pendingTables,
           missedCopies,
-          archive);
+          archive,
+          alerts);
     }
   }
+
+  /** Stands for the list of gateways among the ids of published entries. No entry has it. */
+  public static final long EVALUATORS_ID = 0;
 
   private static final int FAILOVERS_KEPT = 1000;
 
@@ -133,6 +139,7 @@ public final class ClusterState {
     image.databases().forEach(catalog::put);
     image.tables().forEach(catalog::put);
     image.tokens().forEach(catalog::put);
+    Objects.requireNonNullElse(image.alerts(), List.<Alert>of()).forEach(catalog::put);
     regions.load(image.regions());
     image.leases().forEach(lease -> regions.setLive(lease.id(), lease.isLive()));
   }
@@ -158,7 +165,8 @@ public final class ClusterState {
         history.image(),
         pendingTables.image(),
         missedCopies.image(),
-        archive);
+        archive,
+        catalog.alerts().isEmpty() ? null : List.copyOf(catalog.alerts()));
   }
 
   public void apply(Change change, Observer observer) {

@@ -3,6 +3,7 @@ package io.tallow.coordinator.state;
 import io.tallow.model.ChangeScope;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
+import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
@@ -14,6 +15,7 @@ import io.tallow.wire.Token;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,10 @@ final class Transition {
 
   void apply(Change change) {
     switch (change) {
-      case Change.NodeJoined c -> join(c.node());
+      case Change.NodeJoined c -> {
+        noteEvaluator(c.node().name(), c.node());
+        join(c.node());
+      }
       case Change.BuildReported c -> state.put(c.build());
       case Change.HistorySkipped c -> skip(c.to());
       case Change.VersionRaised c -> state.raiseVersion(c.version(), c.founding());
@@ -50,7 +55,10 @@ final class Transition {
       case Change.RecordedChangeFailed c -> state.history().noteFailure(c.procedureId(), c.error());
       case Change.NodeDraining c -> put(state.node(c.node()).withDraining(c.draining()));
       case Change.CellAssigned c -> put(state.node(c.node()).inCell(c.cell()));
-      case Change.NodeRemoved c -> state.removeNode(c.node());
+      case Change.NodeRemoved c -> {
+        noteEvaluator(c.node(), null);
+        state.removeNode(c.node());
+      }
       case Change.CopiesMissed c -> c.disks().forEach(this::noteMiss);
       case Change.LeaseGranted c -> grant(c);
       case Change.LeaseRevoked c -> {
@@ -82,6 +90,14 @@ final class Transition {
         announce(c.token().id());
       }
       case Change.TokenRemoved c -> removeToken(c.id());
+      case Change.AlertSet c -> {
+        if (catalog.alerts().isEmpty()) {
+          observer.published(ClusterState.EVALUATORS_ID);
+        }
+        catalog.put(c.alert());
+        announce(c.alert().id());
+      }
+      case Change.AlertRemoved c -> removeAlert(c.id());
       case Change.TablePrepared c -> {
         state.useId(c.schema().id());
         catalog.put(new Table(c.schema(), RegionSpec.Mark.NONE, false, 0, null));
@@ -428,6 +444,7 @@ final class Transition {
         removeToken(token.id());
       }
     }
+    catalog.alertsOf(database.id()).forEach(alert -> removeAlert(alert.id()));
     state.statementKeys().orphan(database.name());
     catalog.remove(database);
     observer.published(database.id());
@@ -479,6 +496,23 @@ final class Transition {
       prune(successor);
     }
     region.contents().replay().forEach(span -> prune(span.lease()));
+  }
+
+  private void removeAlert(long id) {
+    catalog.removeAlert(id);
+    observer.published(id);
+  }
+
+  /** Gateways share the alerts out among themselves, so they must hear of each other. */
+  private void noteEvaluator(String name, @Nullable NodeIdentity next) {
+    if (!catalog.alerts().isEmpty()
+        && !Objects.equals(asEvaluator(state.findIdentity(name)), asEvaluator(next))) {
+      observer.published(ClusterState.EVALUATORS_ID);
+    }
+  }
+
+  private static CatalogDelta.@Nullable Evaluator asEvaluator(@Nullable NodeIdentity node) {
+    return node == null || node.role() != Role.GATEWAY ? null : CatalogDelta.Evaluator.of(node);
   }
 
   private void removeToken(long id) {

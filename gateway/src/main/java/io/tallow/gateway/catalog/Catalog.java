@@ -14,11 +14,13 @@ public record Catalog(
     long index,
     Map<String, DatabaseView> databases,
     Map<Long, String> databaseNames,
-    Map<String, Token> tokensByHash) {
-  public static final Catalog EMPTY = new Catalog(0, Map.of(), Map.of(), Map.of());
+    Map<String, Token> tokensByHash,
+    AlertCatalog alerts) {
+  public static final Catalog EMPTY =
+      new Catalog(0, Map.of(), Map.of(), Map.of(), AlertCatalog.EMPTY);
 
   Catalog at(long laterIndex) {
-    return new Catalog(laterIndex, databases, databaseNames, tokensByHash);
+    return new Catalog(laterIndex, databases, databaseNames, tokensByHash, alerts);
   }
 
   public DatabaseView database(String name) {

@@ -200,6 +200,8 @@ public final class CatalogMirror {
         && delta.revisions().isEmpty()
         && delta.routes().isEmpty()
         && delta.tokens().isEmpty()
+        && delta.alerts().isEmpty()
+        && delta.evaluators() == null
         && delta.removed().isEmpty();
   }
 }

@@ -22,6 +22,7 @@ final class CatalogState {
   private final Map<Long, Route> routes = new HashMap<>();
   private final Map<String, NodeIdentity> owners = new HashMap<>();
   private final Map<Long, Token> tokens = new HashMap<>();
+  private AlertCatalog alerts = AlertCatalog.EMPTY;
   private final Map<Long, Set<Long>> children = new HashMap<>();
   private final Map<Long, TableView> tableViews = new HashMap<>();
   private final Map<Long, DatabaseView> databaseViews = new HashMap<>();
@@ -99,6 +100,7 @@ final class CatalogState {
     }
     delta.tokens().forEach(token -> tokens.put(token.id(), token));
     delta.removed().forEach(this::remove);
+    alerts = alerts.after(delta);
     Map<String, Token> byHash = new HashMap<>();
     tokens.values().forEach(token -> byHash.put(token.hash(), token));
     Map<String, DatabaseView> byName = new HashMap<>();
@@ -110,7 +112,8 @@ final class CatalogState {
         delta.index(),
         Collections.unmodifiableMap(byName),
         Collections.unmodifiableMap(names),
-        Collections.unmodifiableMap(byHash));
+        Collections.unmodifiableMap(byHash),
+        alerts);
   }
 
   /** Each route arrives with its own copy of its owner, which is larger than the rest of it. */

@@ -14,6 +14,7 @@ import io.tallow.gateway.routing.EarlyTicket;
 import io.tallow.gateway.routing.LockLease;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
+import io.tallow.model.Alert;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
@@ -148,6 +149,13 @@ final class ClusterBackend implements Backend {
         .map(TableView::schema)
         .filter(table -> !StagedName.is(table.name()))
         .sorted(Comparator.comparing(TableSchema::name))
+        .toList();
+  }
+
+  @Override
+  public Collection<Alert> alerts(Database database) {
+    return catalog().alerts().byId().values().stream()
+        .filter(alert -> alert.databaseId() == database.id())
         .toList();
   }
 
@@ -368,7 +376,7 @@ final class ClusterBackend implements Backend {
 
   @Override
   public long wallNanos() {
-    return router.loop().wallNanos();
+    return principal.isOfAlerts() ? router.checkedWallNanos() : router.loop().wallNanos();
   }
 
   @Override

@@ -27,6 +27,11 @@ record Origin(Principal principal, Token token, @Nullable String database, Strin
     return requireNonNullElse(database, "");
   }
 
+  /** Whose turns it takes. Alerts have their own, so a tenant's dashboards cannot starve them. */
+  String line() {
+    return principal.isOfAlerts() ? tenant() + " (alerts)" : tenant();
+  }
+
   /** A token for all databases may name any of them, so no tenant sees its statements. */
   boolean isVisibleTo(long databaseId) {
     return databaseId == Token.ALL_DATABASES || databaseId == token.databaseId();

@@ -94,7 +94,7 @@ final class RunningStatement {
     Resources resources = shared.resources;
     this.loop = shared.router.loop();
     this.origin = origin;
-    this.job = new Job(loop, origin.tenant(), shared.statements.nextId(), resources.queries());
+    this.job = new Job(loop, origin.line(), shared.statements.nextId(), resources.queries());
     job.received(origin.text().length());
     this.admission = new Admission(resources.door(), job, origin.text());
     this.turns = resources.loop().of(job);

@@ -207,6 +207,7 @@ final class SystemTables {
           reports.procedures().thenApply(all -> tabulate(PROCEDURES, all.procedures()));
       case "locks" -> reports.procedures(0).thenApply(all -> tabulate(LOCKS, all.locks()));
       case "archive" -> reports.archive().thenApply(rows -> tabulate(ARCHIVE, rows));
+      case "alerts" -> new AlarmReports(router, principal).read();
       case "changes" -> new SessionReports(router, principal).changes();
       case "session_locks" -> new SessionReports(router, principal).locks();
       case "queries" ->
@@ -232,7 +233,7 @@ final class SystemTables {
                   "system."
                       + name
                       + " does not exist; there are nodes, regions, region_counts,"
-                      + " tables, procedures, locks,"
+                      + " tables, alerts, procedures, locks,"
                       + " session_locks, changes, rollups, dropped_tables, archive, failovers, queries, traffic and tenants"));
     };
   }

@@ -14,6 +14,7 @@ import io.tallow.model.version.Feature;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.AlertRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.GatewayRequest;
 import io.tallow.wire.NodeIdentity;
@@ -46,6 +47,7 @@ public final class Router {
   /** Work is not begun with less of its patience left, since it might be done in vain. */
   static final Duration TIME_TO_FINISH = Duration.ofSeconds(1);
 
+  private static final Duration TOLERATED_SKEW = Duration.ofSeconds(1);
   private static final Duration GREETING_LIMIT = Duration.ofSeconds(1);
 
   /** One tenant gets half. */
@@ -72,6 +74,7 @@ public final class Router {
   private final ConfirmedClock clock;
   private final Set<ReadDelivery<?, ?>> deliveries = new LinkedHashSet<>();
   private Network.@Nullable Handler peers;
+  private Network.@Nullable Handler evaluators;
 
   public Router(Loop loop, Network network, NodeIdentity self, List<Address> coordinators) {
     this.loop = loop;
@@ -128,6 +131,9 @@ public final class Router {
     if (request instanceof GatewayRequest.IsAwaited question) {
       return corrections.answer(question);
     }
+    if (request instanceof AlertRequest<?> && evaluators != null) {
+      return evaluators.handle(request);
+    }
     if (request instanceof GatewayRequest<?> && peers != null) {
       return peers.handle(request);
     }
@@ -161,6 +167,11 @@ public final class Router {
   /** Says who answers other gateways. */
   public void serveGateways(Network.Handler handler) {
     peers = handler;
+  }
+
+  /** Says who answers other gateways about alerts. */
+  public void serveEvaluators(Network.Handler handler) {
+    evaluators = handler;
   }
 
   /** Calls one node, once. */
@@ -207,6 +218,17 @@ public final class Router {
   /** Says which rows are past their TTL. Collectors drop the lines that are refused. */
   public long expiryNanos() {
     return clock.agreedNanos();
+  }
+
+  /** This host's clock, or the cluster's time if the other hosts' clocks say that it is wrong. */
+  public long checkedWallNanos() {
+    long own = loop.wallNanos();
+    long agreed = clock.agreedNanos();
+    return agreed == Probe.UNKNOWN_TIME
+            || clock.isOnOneHost()
+            || Math.abs(own - agreed) < TOLERATED_SKEW.toNanos()
+        ? own
+        : agreed;
   }
 
   public boolean isOnOneHost() {

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A client. Its rights are looked up at each use, so dropping a token ends open sessions too. */
 public final class Principal {
+  private static final long ALERTS_ID = -1;
+
   private static final Token ROOT =
       new Token(0, "root", Token.ALL_DATABASES, Token.Right.ADMIN, "");
 
@@ -20,10 +22,30 @@ public final class Principal {
   private final Supplier<Catalog> catalog;
   private final @Nullable String tokenHash;
 
+  /** What a client without a token's hash may do. */
+  private final Token builtIn;
+
   /** Without a token's hash, the client has every right. */
   Principal(Supplier<Catalog> catalog, @Nullable String tokenHash) {
+    this(catalog, tokenHash, ROOT);
+  }
+
+  private Principal(Supplier<Catalog> catalog, @Nullable String tokenHash, Token builtIn) {
+    this.builtIn = builtIn;
     this.catalog = catalog;
     this.tokenHash = tokenHash;
+  }
+
+  /**
+   * A database's alerts. They act for the database and not for their author, so dropping a token
+   * silences no alarm, and an operator's alert reads no other tenant.
+   */
+  public static Principal ofAlerts(Supplier<Catalog> catalog, long databaseId, Token.Right right) {
+    return new Principal(catalog, null, new Token(ALERTS_ID, "(alerts)", databaseId, right, ""));
+  }
+
+  public boolean isOfAlerts() {
+    return builtIn.id() == ALERTS_ID;
   }
 
   /** Says nothing of whether the database exists, unless it is the client's own. */
@@ -90,7 +112,7 @@ public final class Principal {
 
   /** The client's token, which is the root token if it needs none. */
   public Token token() {
-    Token token = tokenHash == null ? ROOT : catalog.get().tokensByHash().get(tokenHash);
+    Token token = tokenHash == null ? builtIn : catalog.get().tokensByHash().get(tokenHash);
     if (token == null) {
       throw new TallowException(ErrorCode.UNAUTHENTICATED, "the token is not valid");
     }

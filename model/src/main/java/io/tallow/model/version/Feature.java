@@ -35,6 +35,9 @@ public enum Feature {
   /** The leader finds out whether a host loses large packets. */
   PACKET_TRIALS(6),
 
+  /** The catalog holds alerts. */
+  ALERTS(6),
+
   /** A backup is one checkpoint, and a restore fills many tables at once. */
   CHECKPOINTS(6),
   /** The cluster can write an archive, and restore from one. */

@@ -1,5 +1,6 @@
 package io.tallow.sql.api;
 
+import io.tallow.model.Alert;
 import io.tallow.model.Database;
 import io.tallow.model.Expiry;
 import io.tallow.model.ListingFilter;
@@ -40,6 +41,11 @@ abstract class ForwardingBackend implements Backend {
   @Override
   public Collection<Database> databases() {
     return cluster.databases();
+  }
+
+  @Override
+  public Collection<Alert> alerts(Database database) {
+    return cluster.alerts(database);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tallow.sql.api;
 
+import io.tallow.model.Alert;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
@@ -38,6 +39,10 @@ public interface ReadBackend {
   @Nullable TableSchema table(Database database, String name);
 
   Collection<TableSchema> tables(Database database);
+
+  default Collection<Alert> alerts(Database database) {
+    return List.of();
+  }
 
   /** The table's present version, or null if it has changed by more than new columns and limits. */
   default @Nullable TableSchema readingAlike(TableSchema old) {

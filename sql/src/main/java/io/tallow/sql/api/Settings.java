@@ -108,6 +108,11 @@ public final class Settings {
     processId = id;
   }
 
+  /** For a session that runs one stored query, and sets nothing else. */
+  public void setZone(ZoneId stored) {
+    zone = stored;
+  }
+
   public ZoneId zone() {
     return zone;
   }

@@ -229,10 +229,11 @@ public abstract sealed class ViewBinder {
           switch (found) {
             case Tables.Stored stored -> stored.schema();
             case Tables.Viewed viewed -> viewed.schema();
-            case Tables.Listed _ -> throw Errors.unsupported("a view of a system table");
+            case Tables.Listed _ ->
+                throw Errors.unsupported("a view or an alert of a system table");
           };
       if (table.databaseId() != databaseId) {
-        throw Errors.unsupported("a view of a table in another database");
+        throw Errors.unsupported("a view or an alert of a table in another database");
       }
       Read read = reads.computeIfAbsent(name.spelling(), _ -> new Read(table, new ArrayList<>()));
       if (!table.isView()) {

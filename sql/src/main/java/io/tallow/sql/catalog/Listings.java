@@ -2,12 +2,15 @@ package io.tallow.sql.catalog;
 
 import static java.util.stream.Collectors.joining;
 
+import io.tallow.model.Alert;
 import io.tallow.model.Column;
 import io.tallow.model.Database;
 import io.tallow.model.Declaration;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableDeclaration;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import io.tallow.model.expression.Interval;
 import io.tallow.model.expression.ValueType;
@@ -21,6 +24,7 @@ import io.tallow.sql.parse.ViewText;
 import io.tallow.sql.pgcatalog.ColumnText;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
@@ -55,6 +59,9 @@ public final class Listings {
             return sortedNames(
                 "table_name", backend.tables(database).stream().map(TableSchema::name));
           });
+      case Statement.ShowAlerts alerts ->
+          fresh(() -> alerts(catalog.readable(catalog.databaseName(alerts.database()))));
+      case Statement.ShowCreateAlert create -> fresh(() -> definitionOfAlert(create.alert()));
       case Statement.ShowColumns columns -> ofTable(columns.table(), (_, table) -> columns(table));
       case Statement.ShowCreateTable create ->
           ofTable(
@@ -82,6 +89,40 @@ public final class Listings {
                   : listing.apply(tables, tables.described(name));
           return () -> tables.confirm(rows);
         });
+  }
+
+  private SystemTable alerts(Database database) {
+    return new SystemTable(
+        List.of(
+            new ResultColumn("name", ValueType.TEXT),
+            new ResultColumn("paused", ValueType.BOOLEAN),
+            new ResultColumn("every_seconds", ValueType.DOUBLE),
+            new ResultColumn("for_seconds", ValueType.DOUBLE),
+            new ResultColumn("key", ValueType.TEXT),
+            new ResultColumn("zone", ValueType.TEXT),
+            new ResultColumn("query", ValueType.TEXT)),
+        backend.alerts(database).stream()
+            .sorted(Comparator.comparing(Alert::name))
+            .map(alert ->
+                List.of(
+                    alert.name(),
+                    alert.paused(),
+                    alert.rule().everyNanos() / 1e9,
+                    alert.rule().forNanos() / 1e9,
+                    String.join(",", alert.rule().key()),
+                    alert.rule().zone().equals("Z") ? "UTC" : alert.rule().zone(),
+                    alert.rule().query()))
+            .toList());
+  }
+
+  private SystemTable definitionOfAlert(TableName name) {
+    Database database = catalog.database(catalog.authorize(name, Backend.Access.READ));
+    Alert alert = name.name().find(backend.alerts(database), Alert::name);
+    if (alert == null) {
+      throw new TallowException(
+          ErrorCode.UNKNOWN_OBJECT, "alert " + name.name() + " does not exist");
+    }
+    return SystemTable.ofText("create_alert", List.of(AlertRules.statement(alert)));
   }
 
   private static SystemTable sortedNames(String column, Stream<String> names) {

@@ -99,7 +99,7 @@ final class Options {
   }
 
   /** Rows cannot be brought back, so a length that is open to doubt is refused or rounded up. */
-  private static long length(String option, String text) {
+  static long length(String option, String text) {
     if (List.of("none", "forever", "null", "0").contains(text.toLowerCase(Locale.ROOT))) {
       return 0;
     }

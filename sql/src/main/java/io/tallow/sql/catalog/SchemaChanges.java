@@ -42,7 +42,7 @@ public final class SchemaChanges {
     this.catalog = new Catalog(session);
   }
 
-  /** CREATE VIEW comes with its query bound. */
+  /** CREATE VIEW and CREATE ALERT come with their query bound. */
   public static CompletableFuture<Result> run(
       Session session,
       Definition definition,
@@ -151,6 +151,9 @@ public final class SchemaChanges {
           create.materialized() == null ? "CREATE VIEW" : "CREATE MATERIALIZED VIEW";
       case Definition.DropView drop -> drop.materialized() ? "DROP MATERIALIZED VIEW" : "DROP VIEW";
       case Definition.AlterView view -> view.alter().command();
+      case Definition.CreateAlert _ -> "CREATE ALERT";
+      case Definition.AlterAlert _ -> "ALTER ALERT";
+      case Definition.DropAlert _ -> "DROP ALERT";
     };
   }
 
@@ -212,6 +215,16 @@ public final class SchemaChanges {
             materialized != null && materialized.ifNotExists(),
             view.rollupColumns());
       }
+      case Definition.CreateAlert create ->
+          new SchemaChange.CreateAlert(
+              administered(create.name()),
+              create.name().name().text(),
+              AlertRules.of(create, requireNonNull(view).view()),
+              create.orReplace());
+      case Definition.AlterAlert(TableName alert, boolean paused) ->
+          new SchemaChange.AlterAlert(administered(exactly(alert)), alert.name().text(), paused);
+      case Definition.DropAlert(TableName alert, boolean ifExists) ->
+          new SchemaChange.DropAlert(administered(exactly(alert)), alert.name().text(), ifExists);
       case Definition.AlterView(Definition.AlterTable alter, boolean materialized) -> {
         TableSchema named = catalog.find(administered(alter.name()), alter.name().name());
         if (named != null && (!named.isView() || named.isMaterialized() != materialized)) {

@@ -131,6 +131,12 @@ final class CommandParser {
     if (tokens.accept("tables")) {
       return new Statement.ShowTables(acceptFrom() ? tokens.name() : null);
     }
+    if (tokens.accept("alerts")) {
+      return new Statement.ShowAlerts(acceptFrom() ? tokens.name() : null);
+    }
+    if (tokens.accept("create", "alert")) {
+      return new Statement.ShowCreateAlert(tokens.tableName());
+    }
     if (tokens.accept("columns") && acceptFrom()) {
       return new Statement.ShowColumns(tokens.tableName());
     }

@@ -101,6 +101,10 @@ final class DefinitionParser {
     if (tokens.accept("purge", "table")) {
       return new Definition.PurgeTable(tokens.tableName());
     }
+    Definition ofAlert = new AlertParser(tokens).parse();
+    if (ofAlert != null) {
+      return ofAlert;
+    }
     if (!tokens.peek(1).isName()) {
       throw tokens.peek(1).unexpected();
     }

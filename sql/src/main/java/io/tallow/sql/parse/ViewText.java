@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,16 +35,32 @@ public final class ViewText {
   /** {@code tables} finds those of the view's database by their present names. */
   public static String of(
       View view, String database, Function<String, @Nullable TableSchema> tables) {
-    return new ViewText(view.query(), database, tables).rewrite(view);
+    var text = new ViewText(view.query(), database, tables);
+    return text.rewrite(view, text::standIn);
   }
 
-  private String rewrite(View view) {
+  /**
+   * The query with each table under its exact name, and without its database's. That text needs no
+   * coordinator to settle a name's case, and suits a copy of the database under another name.
+   */
+  public static String withExactNames(View view) {
+    return new ViewText(view.query(), "", _ -> null)
+        .rewrite(
+            view,
+            (mention, source) ->
+                mention.qualifier() == null && mention.name().text().equals(source.table())
+                    ? null
+                    : "public." + Keywords.quote(source.table()));
+  }
+
+  /** {@code standIns} gives what takes a table's place, or null to leave its name. */
+  private String rewrite(View view, BiFunction<TableName, View.Source, @Nullable String> standIns) {
     QueryParser parser = new QueryParser(new Tokens(tokens, view.query(), view.query().length()));
     var _ = parser.query();
     StringBuilder text = new StringBuilder(view.query());
     for (QueryParser.Mention mention : parser.storedTables().reversed()) {
       View.Source source = view.source(mention.name().spelling());
-      String standIn = source == null ? null : standIn(mention.name(), source);
+      String standIn = source == null ? null : standIns.apply(mention.name(), source);
       if (standIn != null) {
         Token first = tokens.get(mention.from());
         text.replace(

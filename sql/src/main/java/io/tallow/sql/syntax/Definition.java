@@ -120,6 +120,25 @@ public sealed interface Definition extends Statement {
     }
   }
 
+  /**
+   * The text is that of the query.
+   *
+   * @param key null if the statement names none
+   */
+  record CreateAlert(
+      TableName name,
+      String every,
+      @Nullable String lasting,
+      @Nullable List<Name> key,
+      Query query,
+      String text,
+      boolean orReplace)
+      implements Definition {}
+
+  record AlterAlert(TableName name, boolean paused) implements Definition {}
+
+  record DropAlert(TableName name, boolean ifExists) implements Definition {}
+
   /** What gives a new table columns. */
   sealed interface Element {}
 

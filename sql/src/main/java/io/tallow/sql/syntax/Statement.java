@@ -65,4 +65,8 @@ public sealed interface Statement
   record ShowColumns(TableName table) implements Show {}
 
   record ShowCreateTable(TableName table) implements Show {}
+
+  record ShowAlerts(@Nullable Name database) implements Show {}
+
+  record ShowCreateAlert(TableName alert) implements Show {}
 }

@@ -1,0 +1,346 @@
+package io.tallow.gateway.alerts;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.wire.AlertRequest.AlarmState;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One alert's alarms on one gateway (S31). Only a run that has read its whole result can end an
+ * alarm. Alertmanager is told to keep each one long past its next repeat, so silence ends none.
+ */
+final class Alarms {
+  /** After an outage, collectors need a moment to fill the window that a query reads. */
+  private static final long HOLD_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** An Alertmanager forgets its alarms when it restarts. */
+  static final long REPEAT_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** A resolution is sent only this soon after a run, since the other gateway may know better. */
+  private static final long FRESH_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** How long a resolution waits for a second Alertmanager. */
+  private static final long STRAGGLER_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private static final int BYTES_OF_AN_ALARM = 512;
+
+  /**
+   * What alarms need of their gateway.
+   *
+   * @param life how long an Alertmanager keeps one that is not repeated
+   * @param memory opens a reservation for one alarm
+   * @param history takes an entry, or says that it has no room
+   */
+  record Setting(
+      Loop loop,
+      Notifier notifier,
+      Duration life,
+      Supplier<Reservation> memory,
+      Predicate<History.Entry> history) {}
+
+  private final class Alarm {
+    final String key;
+    final Reservation memory = setting.memory().get();
+    String details = "{}";
+    long since;
+    History.State state = History.State.PENDING;
+
+    /** Whether a fault has come since its row was last seen. */
+    boolean doubted;
+
+    /** In monotonic time, while its row is missing. */
+    @Nullable Long missingSince;
+
+    long endedAt;
+    @Nullable Long recordedAt;
+    @Nullable Notice notice;
+
+    /** The Alertmanagers that have had it as firing, and as resolved. */
+    final BitSet raised = new BitSet(0);
+
+    BitSet resolved = new BitSet(0);
+
+    /** One from the history has been raised by another gateway. */
+    boolean isInherited;
+
+    Alarm(String key, long since) {
+      this.key = key;
+      this.since = since;
+    }
+
+    void describe(String text) {
+      memory.growTo(BYTES_OF_AN_ALARM + 2L * (key.length() + text.length()));
+      details = text;
+    }
+
+    boolean isRaised() {
+      return isInherited || setting.notifier().anyHas(raised);
+    }
+  }
+
+  private final Setting setting;
+  private final String database;
+  private final String alert;
+  private final Map<String, Alarm> byKey = new LinkedHashMap<>();
+  private long repeatedAt;
+
+  Alarms(Setting setting, String database, String alert) {
+    this.setting = setting;
+    this.database = database;
+    this.alert = alert;
+    repeatedAt = now();
+  }
+
+  /**
+   * Takes rows that a run has found: their details by their keys. If some have no room, it throws
+   * after it has taken the others.
+   */
+  void found(Map<String, String> rows, long time, long forNanos) {
+    TallowException refusal = null;
+    for (Map.Entry<String, String> row : rows.entrySet()) {
+      try {
+        found(row.getKey(), row.getValue(), time, forNanos);
+      } catch (TallowException full) {
+        refusal = full;
+      }
+    }
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  private void found(String key, String details, long time, long forNanos) {
+    Alarm alarm = byKey.get(key);
+    if (alarm != null && alarm.state == History.State.RESOLVED) {
+      if (setting.notifier().anyHas(alarm.resolved)) {
+        settle(alarm);
+        forget(alarm);
+        byKey.remove(key);
+        alarm = null;
+      } else {
+        alarm.resolved = new BitSet(0);
+        raise(alarm, time);
+      }
+    }
+    if (alarm == null) {
+      alarm = admit(key, details, time);
+    }
+    alarm.doubted = false;
+    alarm.missingSince = null;
+    alarm.describe(details);
+    if (alarm.state == History.State.PENDING && (forNanos == 0 || time - alarm.since >= forNanos)) {
+      raise(alarm, time);
+    } else if (alarm.state == History.State.FIRING && alarm.notice == null) {
+      sendFiring(alarm, time, true);
+    }
+    if (alarm.recordedAt == null || now() - alarm.recordedAt > History.RENEWAL.toNanos()) {
+      record(alarm, alarm.state, time);
+    }
+  }
+
+  private Alarm admit(String key, String details, long since) {
+    var alarm = new Alarm(key, since);
+    alarm.describe(details);
+    byKey.put(key, alarm);
+    return alarm;
+  }
+
+  private void raise(Alarm alarm, long time) {
+    alarm.state = History.State.FIRING;
+    alarm.recordedAt = null;
+    sendFiring(alarm, time, true);
+  }
+
+  /** Takes the keys of a whole result that is fresh, and ends the alarms that it lacks. */
+  void endAllBut(Set<String> keys, long time) {
+    for (Iterator<Alarm> each = byKey.values().iterator(); each.hasNext(); ) {
+      Alarm alarm = each.next();
+      if (keys.contains(alarm.key)) {
+        continue;
+      }
+      alarm.missingSince = alarm.missingSince == null ? now() : alarm.missingSince;
+      if (alarm.doubted && now() - alarm.missingSince < HOLD_NANOS) {
+        continue;
+      }
+      if (alarm.state == History.State.PENDING) {
+        record(alarm, History.State.CLEARED, time);
+        forget(alarm);
+        each.remove();
+      } else {
+        resolve(alarm, time);
+      }
+    }
+  }
+
+  /** For an alert that was dropped or paused. Call it until none is left. */
+  void endAll(long time) {
+    byKey.values().forEach(alarm -> alarm.doubted = false);
+    endAllBut(Set.of(), time);
+  }
+
+  private void resolve(Alarm alarm, long time) {
+    if (alarm.state == History.State.FIRING) {
+      alarm.state = History.State.RESOLVED;
+      alarm.endedAt = time;
+      alarm.recordedAt = null;
+    }
+    // An alarm that came and went while no Alertmanager answered is still raised first.
+    if (alarm.isRaised()) {
+      send(alarm, time, FRESH_NANOS, alarm.resolved, true);
+    }
+  }
+
+  /** Says that a run has failed or is overdue, so that its next result may lack rows. */
+  void doubt() {
+    byKey.values().forEach(alarm -> alarm.doubted = true);
+  }
+
+  /** After a failed run, no row counts as missing. */
+  void forgetAbsences() {
+    for (Alarm alarm : byKey.values()) {
+      if (alarm.state != History.State.RESOLVED) {
+        alarm.missingSince = null;
+      }
+    }
+  }
+
+  /** Repeats the firing alarms, if that was last done at least so long ago. */
+  void repeat(long time, long afterNanos) {
+    if (now() - repeatedAt < afterNanos) {
+      return;
+    }
+    repeatedAt = now();
+    for (Alarm alarm : byKey.values()) {
+      if (alarm.state != History.State.PENDING
+          && (alarm.missingSince == null || !alarm.isRaised())) {
+        sendFiring(alarm, time, false);
+      }
+    }
+  }
+
+  /** Records the resolutions that an Alertmanager has taken, and forgets those that are done. */
+  void settle() {
+    byKey
+        .values()
+        .removeIf(alarm -> {
+          boolean isDone = alarm.state == History.State.RESOLVED && settle(alarm);
+          if (isDone) {
+            forget(alarm);
+          }
+          return isDone;
+        });
+  }
+
+  /** Until then the history says that it fires, so that the next gateway resolves it. */
+  private boolean settle(Alarm alarm) {
+    boolean isTold = setting.notifier().anyHas(alarm.resolved);
+    if (isTold && alarm.recordedAt == null) {
+      record(alarm, History.State.RESOLVED, alarm.endedAt);
+    }
+    long age = now() - requireNonNull(alarm.missingSince);
+    return setting.notifier().allHave(alarm.resolved)
+        || age > (isTold ? STRAGGLER_NANOS : setting.life().toNanos());
+  }
+
+  /**
+   * Compares with the history's open alarms, apart from those with entries that it may have lacked.
+   * The first reading also gives alarms their earlier start, so that a restart delays none.
+   */
+  void takeUp(Map<String, History.Entry> open, Predicate<String> isUnsettled, boolean isFirst) {
+    for (Alarm alarm : byKey.values()) {
+      History.Entry entry = open.get(alarm.key);
+      if (alarm.state == History.State.RESOLVED) {
+        continue;
+      }
+      if (entry != null && isFirst && entry.since() < alarm.since) {
+        alarm.since = entry.since();
+        alarm.recordedAt = null;
+        if (entry.state() == History.State.FIRING) {
+          alarm.state = History.State.FIRING;
+          alarm.isInherited = true;
+        }
+      } else if (!isUnsettled.test(alarm.key)
+          && (entry == null || entry.state().compareTo(alarm.state) < 0)) {
+        alarm.recordedAt = null;
+      }
+    }
+    for (History.Entry entry : open.values()) {
+      if (!byKey.containsKey(entry.key())
+          && !isUnsettled.test(entry.key())
+          && (isFirst || entry.state() == History.State.FIRING)) {
+        Alarm alarm = admit(entry.key(), entry.details(), entry.since());
+        alarm.state = entry.state();
+        alarm.doubted = true;
+        alarm.isInherited = entry.state() == History.State.FIRING;
+        // The entry may be nearly as old as the history is read.
+        alarm.recordedAt = now() - History.RENEWAL.toNanos() + REPEAT_NANOS;
+      }
+    }
+  }
+
+  /** Whether an alarm's row is missing, and a later run has yet to finish with it. */
+  boolean areEnding() {
+    return byKey.values().stream().anyMatch(alarm -> alarm.missingSince != null);
+  }
+
+  boolean isEmpty() {
+    return byKey.isEmpty();
+  }
+
+  /** Leaves the alarms to other gateways, as they are. */
+  void close() {
+    byKey.values().forEach(Alarms::forget);
+    byKey.clear();
+  }
+
+  List<AlarmState> states() {
+    return byKey.values().stream()
+        .filter(alarm -> alarm.state != History.State.RESOLVED)
+        .map(alarm ->
+            new AlarmState(
+                alarm.key, alarm.state == History.State.FIRING, alarm.since, alarm.details))
+        .toList();
+  }
+
+  private void sendFiring(Alarm alarm, long time, boolean isNews) {
+    send(alarm, time + setting.life().toNanos(), 2 * REPEAT_NANOS, alarm.raised, isNews);
+  }
+
+  private void send(Alarm alarm, long endsAt, long withinNanos, BitSet takers, boolean isNews) {
+    var subject = new Notice.Subject(database, alert, alarm.key);
+    if (alarm.notice != null) {
+      alarm.notice.withdraw();
+    }
+    alarm.notice =
+        new Notice(subject, alarm.details, alarm.since, endsAt, now() + withinNanos, takers);
+    setting.notifier().send(alarm.notice, isNews);
+  }
+
+  private void record(Alarm alarm, History.State state, long time) {
+    var entry = new History.Entry(alert, alarm.key, time, state, alarm.since, alarm.details);
+    alarm.recordedAt = setting.history().test(entry) ? now() : null;
+  }
+
+  private static void forget(Alarm alarm) {
+    if (alarm.notice != null) {
+      alarm.notice.withdraw();
+    }
+    alarm.memory.close();
+  }
+
+  private long now() {
+    return setting.loop().nanoTime();
+  }
+}

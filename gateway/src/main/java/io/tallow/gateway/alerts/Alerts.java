@@ -1,0 +1,227 @@
+package io.tallow.gateway.alerts;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.gateway.catalog.AlertCatalog;
+import io.tallow.gateway.catalog.Catalog;
+import io.tallow.gateway.query.Backends;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.Alert;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.sql.SqlEngine;
+import io.tallow.wire.AlertRequest;
+import io.tallow.wire.AlertRequest.AlarmState;
+import io.tallow.wire.AlertRequest.AlertState;
+import io.tallow.wire.AlertRequest.AlertStates;
+import io.tallow.wire.AlertRequest.Evaluating;
+import io.tallow.wire.Metric;
+import io.tallow.wire.Request;
+import io.tallow.wire.Token;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps this gateway running its share of the catalog's alerts, and answers for them. */
+public final class Alerts {
+  private static final Duration TICK = Duration.ofSeconds(1);
+
+  /** By name, so that an alert which is dropped and made again keeps its evaluators. */
+  private record Name(long databaseId, String alert) {}
+
+  private record Candidacy(Alert alert, Rota.@Nullable Place place) {}
+
+  private final Router router;
+  private final SqlEngine engine;
+  private final Backends backends;
+  private final MemoryBudget memory;
+  private final Notifier notifier;
+  private final Rota rota;
+  private final Evaluation.Counts counts = new Evaluation.Counts();
+  private final Map<Name, Evaluation> evaluations = new LinkedHashMap<>();
+  private final Map<Long, History> histories = new LinkedHashMap<>();
+
+  /** The alerts that are not paused. */
+  private Map<Name, Candidacy> active = Map.of();
+
+  private AlertCatalog seen;
+  private boolean ticking;
+
+  public Alerts(
+      Router router,
+      SqlEngine engine,
+      Backends backends,
+      MemoryBudget memory,
+      List<Alertmanager> alertmanagers) {
+    this.router = router;
+    this.engine = engine;
+    this.backends = backends;
+    this.memory = memory;
+    notifier = new Notifier(router.loop(), alertmanagers);
+    rota = new Rota(router);
+    seen = router.mirror().current().alerts();
+    router.serveEvaluators(this::answer);
+    router.mirror().onChange(this::catalogChanged);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The catalog keeps the object while nothing changes.
+  private void catalogChanged() {
+    Catalog catalog = router.mirror().current();
+    if (catalog.alerts() == seen) {
+      return;
+    }
+    boolean hasSameGateways = catalog.alerts().evaluators().equals(seen.evaluators());
+    seen = catalog.alerts();
+    if (!hasSameGateways) {
+      rota.setGateways(seen.evaluators());
+    }
+    Map<Name, Candidacy> next = new LinkedHashMap<>();
+    for (Alert alert : seen.byId().values()) {
+      String database = catalog.databaseNames().get(alert.databaseId());
+      if (!alert.paused() && database != null) {
+        var name = new Name(alert.databaseId(), alert.name());
+        Candidacy old = active.get(name);
+        next.put(
+            name,
+            hasSameGateways && old != null && old.alert().equals(alert)
+                ? old
+                : new Candidacy(alert, rota.placeIn(database, alert.name())));
+      }
+    }
+    active = next;
+    assign();
+    if (!ticking && !active.isEmpty()) {
+      ticking = true;
+      router.loop().execute(this::tick);
+    }
+  }
+
+  private void assign() {
+    evaluations.forEach((name, evaluation) -> {
+      if (!active.containsKey(name)) {
+        evaluation.retire();
+      }
+    });
+    active.forEach((name, candidacy) -> {
+      Evaluation running = evaluations.get(name);
+      if (candidacy.place() != null && rota.isOnDuty(candidacy.place())) {
+        evaluations.computeIfAbsent(name, this::start).follow(candidacy.alert());
+      } else if (running != null) {
+        running.standDown();
+      }
+    });
+  }
+
+  private Evaluation start(Name name) {
+    History history =
+        histories.computeIfAbsent(
+            name.databaseId(),
+            id -> {
+              Catalog catalog = router.mirror().current();
+              String database = requireNonNull(catalog.databaseNames().get(id));
+              return new History(
+                  new AlertSql(router, engine, backends, catalog.database(database).database()),
+                  memory);
+            });
+    return new Evaluation(history, notifier, memory, counts, name.alert());
+  }
+
+  private void tick() {
+    ticking = !active.isEmpty() || !evaluations.isEmpty() || !histories.isEmpty();
+    if (!ticking) {
+      return;
+    }
+    router.loop().scheduleOnTick(TICK, this::tick);
+    rota.poll(active.values().stream().map(Candidacy::place).filter(Objects::nonNull).toList());
+    assign();
+    evaluations.values().removeIf(evaluation -> !evaluation.tick());
+    histories.forEach((id, history) -> {
+      if (!router.mirror().current().databaseNames().containsKey(id)) {
+        history.close();
+      }
+      history.readIfDue();
+    });
+    Set<Long> inUse =
+        evaluations.keySet().stream().map(Name::databaseId).collect(Collectors.toSet());
+    histories
+        .entrySet()
+        .removeIf(each -> !inUse.contains(each.getKey()) && each.getValue().isIdle());
+  }
+
+  private CompletableFuture<?> answer(Request<?> request) {
+    return switch ((AlertRequest<?>) request) {
+      case AlertRequest.IsEvaluating _ ->
+          completedFuture(
+              new Evaluating(
+                  router.self().name(),
+                  router.isFit() && !notifier.reachesNone(),
+                  router.mirror().current().index()));
+      case AlertRequest.ListAlarms(long databaseId, long catalogIndex) -> {
+        Function<Object, AlertStates> list = _ -> new AlertStates(states(databaseId).toList());
+        CompletableFuture<?> news = router.mirror().reach(catalogIndex).exceptionally(_ -> null);
+        yield news.isDone()
+            ? news.thenApply(list)
+            : CompletableFuture.anyOf(news, router.loop().sleep(TICK.dividedBy(4))).thenApply(list);
+      }
+    };
+  }
+
+  private Stream<AlertState> states(long databaseId) {
+    return evaluations.entrySet().stream()
+        .filter(
+            each -> databaseId == Token.ALL_DATABASES || databaseId == each.getKey().databaseId())
+        .map(each -> each.getValue().state())
+        .filter(Objects::nonNull);
+  }
+
+  public List<Metric> metrics() {
+    List<AlertState> all = states(Token.ALL_DATABASES).toList();
+    long failing = all.stream().filter(alert -> alert.error() != null).count();
+    long alarms = all.stream().mapToLong(alert -> alert.alarms().size()).sum();
+    long firing =
+        all.stream().flatMap(alert -> alert.alarms().stream()).filter(AlarmState::isFiring).count();
+    return Stream.of(
+            metrics(
+                "tallow_alerts",
+                "Alerts that this gateway runs",
+                "state",
+                "ok",
+                all.size() - failing,
+                "failing",
+                failing),
+            metrics(
+                "tallow_alarms",
+                "The alarms of those alerts",
+                "state",
+                "pending",
+                alarms - firing,
+                "firing",
+                firing),
+            metrics(
+                "tallow_alert_runs_total",
+                "Runs of alerts",
+                "outcome",
+                "ok",
+                counts.succeeded,
+                "error",
+                counts.failed),
+            notifier.metrics())
+        .flatMap(each -> each)
+        .toList();
+  }
+
+  private static Stream<Metric> metrics(
+      String name, String help, String label, String one, long ofOne, String other, long ofOther) {
+    return Stream.of(
+        new Metric(name, help, Map.of(label, one), (double) ofOne),
+        new Metric(name, help, Map.of(label, other), (double) ofOther));
+  }
+}

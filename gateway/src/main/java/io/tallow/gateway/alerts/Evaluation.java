@@ -1,0 +1,232 @@
+package io.tallow.gateway.alerts;
+
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.Alert;
+import io.tallow.model.Backoff;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.wire.AlertRequest.AlertState;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one alert on this gateway. Its runs fall on fixed moments of the clock, so that its
+ * evaluators see the same rows and write the same history.
+ */
+final class Evaluation {
+  /** The name of the alarm that a failing alert raises. */
+  private static final String FAILING = "TallowAlertFailing";
+
+  /** A firing alarm outlasts an outage of the whole cluster for this long. */
+  private static final Duration LIFE = Duration.ofDays(1);
+
+  /** A failure is one gateway's own, so nobody else would resolve its alarm. */
+  private static final Duration LIFE_OF_A_FAILURE = Duration.ofMinutes(5);
+
+  private static final Duration FIRST_RUN_WITHIN = Duration.ofSeconds(5);
+  private static final Backoff AFTER_FAILURE =
+      Backoff.doubling(Duration.ofSeconds(1), Duration.ofSeconds(30));
+
+  /** How soon an alert with a long period runs again, to finish a resolution. */
+  private static final Duration WHILE_ENDING = Duration.ofSeconds(10);
+
+  /** A result that comes this much after its time has been held up by a fault. */
+  private static final long OVERDUE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** All runs on a gateway. */
+  static final class Counts {
+    long succeeded;
+    long failed;
+  }
+
+  private final Router router;
+  private final Loop loop;
+  private final History history;
+  private final Notifier notifier;
+  private final Counts counts;
+  private final String name;
+  private final long phase;
+  private final Alarms alarms;
+  private final Alarms ownAlarm;
+
+  /** Null once it has been dropped or paused. */
+  private @Nullable Alert alert;
+
+  private Loop.Timer timer = () -> {};
+
+  /** A run's result counts only if nothing has been scheduled since it began. */
+  private int turn;
+
+  private long lastTime;
+  private boolean hasReadHistory;
+  private int failures;
+  private long failingSince;
+  private @Nullable String error;
+
+  Evaluation(History history, Notifier notifier, MemoryBudget memory, Counts counts, String name) {
+    this.router = history.sql().router();
+    this.loop = router.loop();
+    this.history = history;
+    this.notifier = notifier;
+    this.counts = counts;
+    this.name = name;
+    String database = history.sql().database().name();
+    phase = Rota.hash(database, name);
+    alarms =
+        new Alarms(
+            new Alarms.Setting(loop, notifier, LIFE, () -> memory.open(database), history::add),
+            database,
+            name);
+    // It must be raised when there is no memory left for alarms, and it is only one.
+    var unlimited = new MemoryBudget("a failure's memory", 1L << 30, ErrorCode.LIMIT_EXCEEDED);
+    ownAlarm =
+        new Alarms(
+            new Alarms.Setting(
+                loop, notifier, LIFE_OF_A_FAILURE, () -> unlimited.open(database), _ -> true),
+            database,
+            FAILING);
+    history.follow(name, this::takeUp);
+  }
+
+  /** Starts or goes on under this definition. Its alarms stay until a run finds otherwise. */
+  void follow(Alert next) {
+    if (!next.equals(alert)) {
+      alert = next;
+      Duration spread = Duration.ofNanos(Math.floorMod(phase, Duration.ofSeconds(1).toNanos()));
+      schedule(next, next.rule().everyNanos() > FIRST_RUN_WITHIN.toNanos() ? spread : null);
+    }
+  }
+
+  /** Stops its runs. Its alarms are resolved by the next ticks. */
+  void retire() {
+    alert = null;
+    error = null;
+    failures = 0;
+    turn++;
+    timer.cancel();
+  }
+
+  /** Leaves its alarms to other gateways. */
+  void standDown() {
+    retire();
+    alarms.close();
+    hasReadHistory = true;
+    history.unfollow(name);
+  }
+
+  /** Call it every second. Gives false once it has nothing left to do, and is then closed. */
+  boolean tick() {
+    long time = router.checkedWallNanos();
+    for (Alarms each : List.of(alarms, ownAlarm)) {
+      each.settle();
+      if (alert == null) {
+        each.endAll(time);
+      }
+      // A run repeats them sooner, when it knows that they still hold.
+      each.repeat(time, Alarms.REPEAT_NANOS + FIRST_RUN_WITHIN.toNanos());
+    }
+    if (alert == null && alarms.isEmpty() && ownAlarm.isEmpty()) {
+      history.unfollow(name);
+      return false;
+    }
+    return true;
+  }
+
+  @Nullable AlertState state() {
+    String trouble = notifier.trouble();
+    return alert == null
+        ? null
+        : new AlertState(
+            alert.id(),
+            router.self().name(),
+            error,
+            failingSince,
+            trouble != null ? trouble : history.trouble(),
+            alarms.states());
+  }
+
+  private void takeUp(Map<String, History.Entry> open, Predicate<String> isUnsettled) {
+    alarms.takeUp(open, isUnsettled, !hasReadHistory);
+    hasReadHistory = true;
+  }
+
+  /** Sets the next run for its next moment, or for {@code soon} if that comes first. */
+  private void schedule(Alert current, @Nullable Duration soon) {
+    long now = router.checkedWallNanos();
+    long every = current.rule().everyNanos();
+    long wait =
+        every - Math.floorMod(now - Math.floorMod(phase, every) / 1_000_000 * 1_000_000, every);
+    // The timer may ring a moment before the clock shows its time.
+    wait += now + wait == lastTime ? every : 0;
+    wait = soon == null ? wait : Math.min(wait, soon.toNanos());
+    long time = now + wait;
+    long due = loop.nanoTime() + wait;
+    int own = ++turn;
+    timer.cancel();
+    timer = loop.schedule(Duration.ofNanos(wait), () -> run(current, own, time, due));
+  }
+
+  private void run(Alert current, int own, long planned, long due) {
+    long now = router.checkedWallNanos();
+    long time = Math.abs(now - planned) < OVERDUE_NANOS ? planned : now;
+    lastTime = planned;
+    var findings = new Findings(current.rule());
+    history
+        .sql()
+        .query(current.rule().query(), current.rule().zone(), findings)
+        .whenComplete((_, failure) -> {
+          if (own == turn) {
+            ended(current, findings, time, loop.nanoTime() - due > OVERDUE_NANOS, failure);
+          }
+        });
+  }
+
+  private void ended(
+      Alert current, Findings findings, long time, boolean isOverdue, @Nullable Throwable failure) {
+    Throwable problem = failure;
+    if (isOverdue) {
+      alarms.doubt();
+    }
+    try {
+      // Part of a result can raise alarms, though it can end none.
+      alarms.found(findings.rows(), time, current.rule().forNanos());
+    } catch (TallowException full) {
+      problem = problem == null ? full : problem;
+    }
+    if (problem == null) {
+      succeeded(findings, time);
+      schedule(current, alarms.areEnding() || ownAlarm.areEnding() ? WHILE_ENDING : null);
+    } else {
+      failed(TallowException.of(problem), time);
+      schedule(current, AFTER_FAILURE.after(failures));
+    }
+    alarms.repeat(time, Alarms.REPEAT_NANOS);
+  }
+
+  private void succeeded(Findings findings, long time) {
+    counts.succeeded++;
+    failures = 0;
+    error = null;
+    alarms.endAllBut(findings.rows().keySet(), time);
+    ownAlarm.endAllBut(Set.of(), time);
+  }
+
+  private void failed(TallowException failure, long time) {
+    counts.failed++;
+    failingSince = failures++ == 0 ? time : failingSince;
+    error = Findings.shortened(String.valueOf(failure.getMessage()));
+    alarms.doubt();
+    alarms.forgetAbsences();
+    // One refusal during a failover is nothing to wake anyone for.
+    if (failures > 1 || !failure.code().isTemporary()) {
+      String key = Labels.write(Map.of("alert", name, "gateway", router.self().name()));
+      ownAlarm.found(Map.of(key, Labels.write(Map.of("error", error))), time, 0);
+    }
+  }
+}

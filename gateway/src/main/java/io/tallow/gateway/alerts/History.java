@@ -1,0 +1,262 @@
+package io.tallow.gateway.alerts;
+
+import static io.tallow.model.expression.ValueType.TEXT;
+import static io.tallow.model.expression.ValueType.TIMESTAMP;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.Values;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.sql.api.Argument;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.ResultColumn;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One database's table of what has become of its alarms. Users query it, and a gateway takes up the
+ * open alarms from it. No alarm waits for it.
+ */
+final class History {
+  static final String TABLE = "tallow_alert_history";
+
+  /** An open alarm is recorded again this often, so only the last two days need be read. */
+  static final Duration RENEWAL = Duration.ofHours(12);
+
+  private static final String CREATE =
+      """
+      CREATE TABLE IF NOT EXISTS tallow_alert_history (name TEXT, key TEXT, time TIMESTAMPTZ,
+        state TEXT, since TIMESTAMPTZ, details TEXT, PRIMARY KEY (name, key, time))
+      WITH (regions = 1, ttl = '90 days')\
+      """;
+
+  private static final String READ =
+      """
+      SELECT name, key, last(state, time), last(since, time), last(details, time)
+      FROM tallow_alert_history WHERE time > now() - INTERVAL '2 days'
+      GROUP BY 1, 2 HAVING last(state, time) IN ('pending', 'firing')\
+      """;
+
+  private static final String INSERT =
+      "INSERT INTO tallow_alert_history (name, key, time, state, since, details) VALUES ";
+
+  /** Another gateway may have raised an alarm and died, and someone must resolve that. */
+  private static final Duration READ_PERIOD = Duration.ofSeconds(30);
+
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+  private static final int BATCH_ENTRIES = 200;
+  private static final int BATCH_CHARACTERS = 256 << 10;
+  private static final int BYTES_OF_AN_ENTRY = 256;
+
+  /** The first two are open. An alarm that never fired ends as cleared. */
+  enum State {
+    PENDING,
+    FIRING,
+    RESOLVED,
+    CLEARED
+  }
+
+  record Entry(String alert, String key, long time, State state, long since, String details) {}
+
+  /** Takes the open alarms of one alert, and says for which keys that may be out of date. */
+  interface Follower {
+    void takeUp(Map<String, Entry> open, Predicate<String> isUnsettled);
+  }
+
+  private record Waiting(Entry entry, Reservation memory) {}
+
+  private record Name(String alert, String key) {}
+
+  private final AlertSql sql;
+  private final Loop loop;
+  private final MemoryBudget memory;
+  private final Map<String, Follower> followers = new LinkedHashMap<>();
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+
+  /** While it reads: the alarms with entries that the reading may lack. */
+  private @Nullable Set<Name> unsettled;
+
+  private long readAt;
+  private boolean writing;
+  private boolean closed;
+  private @Nullable String readTrouble;
+  private @Nullable String writeTrouble;
+
+  History(AlertSql sql, MemoryBudget memory) {
+    this.sql = sql;
+    this.memory = memory;
+    loop = sql.router().loop();
+  }
+
+  AlertSql sql() {
+    return sql;
+  }
+
+  void follow(String alert, Follower follower) {
+    followers.put(alert, follower);
+    readAt = loop.nanoTime();
+  }
+
+  void unfollow(String alert) {
+    followers.remove(alert);
+  }
+
+  boolean isIdle() {
+    return followers.isEmpty() && waiting.isEmpty();
+  }
+
+  @Nullable String trouble() {
+    return writeTrouble != null ? writeTrouble : readTrouble;
+  }
+
+  /** Gives false if there is no room for it. */
+  boolean add(Entry entry) {
+    if (closed) {
+      return true;
+    }
+    // A history that cannot be written must leave the memory of the alarms themselves alone.
+    Reservation room = memory.open(sql.database().name() + " (history)");
+    try {
+      room.charge(BYTES_OF_AN_ENTRY + 2L * (entry.key().length() + entry.details().length()));
+    } catch (TallowException full) {
+      return false;
+    }
+    waiting.add(new Waiting(entry, room));
+    if (unsettled != null) {
+      unsettled.add(new Name(entry.alert(), entry.key()));
+    }
+    if (!writing) {
+      writing = true;
+      loop.execute(this::write);
+    }
+    return true;
+  }
+
+  /** Its database is gone. */
+  void close() {
+    closed = true;
+    waiting.forEach(each -> each.memory().close());
+    waiting.clear();
+  }
+
+  void readIfDue() {
+    if (closed || unsettled != null || followers.isEmpty() || loop.nanoTime() - readAt < 0) {
+      return;
+    }
+    readAt = loop.nanoTime() + READ_PERIOD.toNanos();
+    Set<Name> touched = new HashSet<>();
+    waiting.forEach(each -> touched.add(new Name(each.entry().alert(), each.entry().key())));
+    unsettled = touched;
+    Map<String, Map<String, Entry>> open = new HashMap<>();
+    ensureTable()
+        .thenCompose(_ -> sql.query(READ, "Z", (columns, page) -> gather(columns, page, open)))
+        .thenRun(() ->
+            followers.forEach((alert, follower) ->
+                follower.takeUp(
+                    open.getOrDefault(alert, Map.of()),
+                    key -> touched.contains(new Name(alert, key)))))
+        .whenComplete((_, failure) -> {
+          unsettled = null;
+          readTrouble = troubleOf(failure);
+          readAt = failure == null ? readAt : loop.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
+        });
+  }
+
+  private long gather(List<ResultColumn> columns, Page page, Map<String, Map<String, Entry>> open) {
+    if (!columns.stream()
+        .map(ResultColumn::type)
+        .toList()
+        .equals(List.of(TEXT, TEXT, TEXT, TIMESTAMP, TEXT))) {
+      throw new TallowException(ErrorCode.TYPE_MISMATCH, "its columns have other types");
+    }
+    for (int row = 0; row < page.size(); row++) {
+      if (Values.at(TEXT, page.column(0), row) instanceof String alert
+          && followers.containsKey(alert)
+          && Values.at(TEXT, page.column(1), row) instanceof String key
+          && Values.at(TIMESTAMP, page.column(3), row) instanceof Long since
+          && Values.at(TEXT, page.column(4), row) instanceof String details
+          && key.length() <= Findings.LONGEST_KEY
+          && Labels.isWellFormed(key)
+          && Labels.isWellFormed(details)) {
+        boolean fires = "firing".equals(Values.at(TEXT, page.column(2), row));
+        open.computeIfAbsent(alert, _ -> new LinkedHashMap<>())
+            .put(
+                key,
+                new Entry(alert, key, 0, fires ? State.FIRING : State.PENDING, since, details));
+      }
+    }
+    return open.values().stream()
+        .flatMap(entries -> entries.values().stream())
+        .mapToLong(entry -> Findings.valuesOf(entry.key(), entry.details()))
+        .sum();
+  }
+
+  private void write() {
+    List<Argument> arguments = new ArrayList<>();
+    List<String> rows = new ArrayList<>();
+    int length = 0;
+    for (Waiting next : waiting) {
+      if (rows.size() == BATCH_ENTRIES || length > BATCH_CHARACTERS) {
+        break;
+      }
+      rows.add(bind(next.entry(), arguments));
+      length += next.entry().key().length() + next.entry().details().length();
+    }
+    writing = !rows.isEmpty();
+    if (!writing) {
+      return;
+    }
+    ensureTable()
+        .thenCompose(_ -> sql.change(INSERT + String.join(", ", rows), arguments))
+        .whenComplete((_, failure) -> {
+          writeTrouble = troubleOf(failure);
+          for (int i = 0; failure == null && i < rows.size() && !waiting.isEmpty(); i++) {
+            waiting.remove().memory().close();
+          }
+          loop.schedule(failure == null ? Duration.ZERO : PAUSE_AFTER_FAILURE, this::write);
+        });
+  }
+
+  /** Adds an entry's values, and gives their row of parameters. */
+  private static String bind(Entry entry, List<Argument> arguments) {
+    int first = arguments.size() + 1;
+    arguments.add(new Argument(TEXT, entry.alert()));
+    arguments.add(new Argument(TEXT, entry.key()));
+    arguments.add(new Argument(TIMESTAMP, Instant.EPOCH.plusNanos(entry.time()).toString()));
+    arguments.add(new Argument(TEXT, entry.state().name().toLowerCase(Locale.ROOT)));
+    arguments.add(new Argument(TIMESTAMP, Instant.EPOCH.plusNanos(entry.since()).toString()));
+    arguments.add(new Argument(TEXT, entry.details()));
+    return IntStream.rangeClosed(first, arguments.size())
+        .mapToObj(number -> "$" + number)
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  private CompletableFuture<?> ensureTable() {
+    return sql.router().mirror().current().table(sql.database().name(), TABLE) != null
+        ? CompletableFuture.completedFuture(TABLE)
+        : sql.change(CREATE, List.of());
+  }
+
+  private static @Nullable String troubleOf(@Nullable Throwable failure) {
+    return failure == null
+        ? null
+        : TABLE + " cannot be used: " + TallowException.of(failure).getMessage();
+  }
+}

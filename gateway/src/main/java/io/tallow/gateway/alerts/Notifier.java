@@ -1,0 +1,46 @@
+package io.tallow.gateway.alerts;
+
+import io.tallow.wire.Metric;
+import io.tallow.wire.runtime.Loop;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each notice to every Alertmanager. They remove the duplicates among themselves. */
+final class Notifier {
+  private final List<Outbox> outboxes = new ArrayList<>();
+
+  Notifier(Loop loop, List<Alertmanager> targets) {
+    targets.forEach(target -> outboxes.add(new Outbox(loop, target, outboxes.size())));
+  }
+
+  void send(Notice notice, boolean isNews) {
+    outboxes.forEach(outbox -> outbox.add(notice, isNews));
+  }
+
+  boolean anyHas(BitSet takers) {
+    return outboxes.isEmpty() || !takers.isEmpty();
+  }
+
+  boolean allHave(BitSet takers) {
+    return takers.cardinality() == outboxes.size();
+  }
+
+  boolean reachesNone() {
+    return !outboxes.isEmpty() && outboxes.stream().allMatch(Outbox::isFailing);
+  }
+
+  /** For tenants, who are not told the addresses. */
+  @Nullable String trouble() {
+    if (outboxes.isEmpty()) {
+      return "alarms are sent nowhere, since the setting --alertmanager is missing";
+    }
+    return reachesNone() ? "no Alertmanager takes alarms" : null;
+  }
+
+  Stream<Metric> metrics() {
+    return outboxes.stream().flatMap(Outbox::metrics);
+  }
+}

@@ -1,0 +1,126 @@
+package io.tallow.gateway.alerts;
+
+import io.tallow.model.TallowException;
+import io.tallow.wire.Metric;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The notices that one Alertmanager lacks. It has the latest for each alarm, and sends one batch at
+ * a time, so that no notice overtakes another.
+ */
+final class Outbox {
+  private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
+  private static final int BATCH_NOTICES = 500;
+  private static final int BATCH_CHARACTERS = 256 << 10;
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(500);
+
+  private final Loop loop;
+  private final Alertmanager target;
+  private final int number;
+  private final SequencedMap<Notice.Subject, Notice> waiting = new LinkedHashMap<>();
+  private boolean sending;
+  private boolean failing;
+  private long sent;
+  private long failures;
+
+  Outbox(Loop loop, Alertmanager target, int number) {
+    this.loop = loop;
+    this.target = target;
+    this.number = number;
+  }
+
+  /** News goes ahead of what is only repeated. */
+  void add(Notice notice, boolean isNews) {
+    if (isNews) {
+      waiting.putFirst(notice.subject, notice);
+    } else {
+      waiting.put(notice.subject, notice);
+    }
+    if (!sending) {
+      sending = true;
+      loop.execute(this::send);
+    }
+  }
+
+  boolean isFailing() {
+    return failing;
+  }
+
+  Stream<Metric> metrics() {
+    Map<String, String> label = Map.of("alertmanager", target.toString());
+    return Stream.of(
+        new Metric(
+            "tallow_alertmanager_notices_total",
+            "Alarms and resolutions that an Alertmanager has taken",
+            label,
+            (double) sent),
+        new Metric(
+            "tallow_alertmanager_failures_total",
+            "Requests to an Alertmanager that failed",
+            label,
+            (double) failures));
+  }
+
+  private void send() {
+    List<Notice> batch = nextBatch();
+    // After a failure even an empty batch goes, to learn when the Alertmanager is back.
+    if (batch.isEmpty() && !failing) {
+      sending = false;
+      return;
+    }
+    byte[] body = Labels.JSON.writeValueAsBytes(batch.stream().map(Notice::toJson).toList());
+    loop.adopt(target.post(body))
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            succeeded(batch);
+          } else {
+            failed(batch, TallowException.unwrap(failure));
+          }
+        });
+  }
+
+  private List<Notice> nextBatch() {
+    List<Notice> batch = new ArrayList<>();
+    long now = loop.nanoTime();
+    int length = 0;
+    while (!waiting.isEmpty() && batch.size() < BATCH_NOTICES && length < BATCH_CHARACTERS) {
+      Notice next = waiting.pollFirstEntry().getValue();
+      if (!next.isStale(now)) {
+        batch.add(next);
+        length += next.length();
+      }
+    }
+    return batch;
+  }
+
+  private void succeeded(List<Notice> batch) {
+    if (failing) {
+      LOG.info("Alertmanager {} takes alarms again", target);
+    }
+    failing = false;
+    sent += batch.size();
+    batch.forEach(notice -> notice.takers.set(number));
+    loop.execute(this::send);
+  }
+
+  private void failed(List<Notice> batch, Throwable cause) {
+    if (!failing) {
+      LOG.warn("Alertmanager {} takes no alarms: {}", target, cause.toString());
+    }
+    failing = true;
+    failures++;
+    batch.forEach(notice -> waiting.putIfAbsent(notice.subject, notice));
+    long now = loop.nanoTime();
+    waiting.values().removeIf(notice -> notice.isStale(now));
+    loop.schedule(PAUSE_AFTER_FAILURE, this::send);
+  }
+}

@@ -1,0 +1,317 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What alerts do, and that no fault resolves or hides an alarm (S31). */
+class AlertsTest extends SqlStage {
+  private static final String FAILING = "TallowAlertFailing";
+  private static final String HOT =
+      "SELECT farm, last(oil, time) AS oil FROM t WHERE time > now() - INTERVAL '5 minutes'"
+          + " GROUP BY 1 HAVING last(oil, time) > 80";
+
+  private final SimulatedAlertmanager manager = stage.cluster.alertmanager;
+  private final List<SimulatedAlertmanager.Alarm> resolved = new ArrayList<>();
+
+  AlertsTest() {
+    super(new Stage(1, null, cluster -> cluster.runsAlerts = true));
+  }
+
+  @BeforeEach
+  void addTableAndGateway() {
+    stage.cluster.addNode("gateway-3", Role.GATEWAY, "host-gateway-3");
+    run("CREATE TABLE t (farm TEXT, time TIMESTAMPTZ, oil BIGINT, PRIMARY KEY (farm, time))");
+    manager.watch(alarm -> {
+      if (!manager.fires(alarm) && alarm.labels().get("alertname").equals("hot")) {
+        resolved.add(alarm);
+      }
+    });
+  }
+
+  @Test
+  void anAlarmIsPendingFiresAndResolves() {
+    run("CREATE ALERT hot EVERY '2 seconds' FOR '6 seconds' KEY (farm) AS " + HOT);
+    oil("a", 90);
+    oil("b", 10);
+    pass(3);
+    assertThat(rows("SELECT name, key, state, error FROM system.alerts").toString())
+        .isEqualTo("[[hot, {\"farm\":\"a\"}, pending, null]]");
+    assertThat(manager.firing("hot")).isEmpty();
+    pass(6);
+    assertThat(manager.firing("hot"))
+        .singleElement()
+        .satisfies(alarm -> {
+          assertThat(alarm.labels())
+              .isEqualTo(Map.of("alertname", "hot", "database", "south", "farm", "a"));
+          assertThat(alarm.annotations()).isEqualTo(Map.of("oil", "90"));
+        });
+    oil("a", 20);
+    pass(4);
+    assertThat(manager.firing("hot")).isEmpty();
+    assertThat(rows("SELECT * FROM system.alerts")).isEmpty();
+    assertThat(rows("SELECT state FROM tallow_alert_history ORDER BY time").toString())
+        .isEqualTo("[[pending], [firing], [resolved]]");
+  }
+
+  @Test
+  void twoGatewaysRunItAndAThirdStepsInWithoutCoordinators() {
+    fire();
+    List<Machine> two = evaluators();
+    assertThat(two).hasSize(2);
+    Machine third = gateways().stream().filter(each -> !two.contains(each)).findAny().orElseThrow();
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
+    two.forEach(Machine::kill);
+    var survivor = new TextClient(stage.world, stage.cluster, third);
+    assertThat(stage.await(survivor.write(DATABASE, "t,farm=b oil=95i")).status()).isEqualTo(204);
+    pass(6);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a", "b");
+    assertThat(survivor.decide(DATABASE, "SELECT state FROM system.alerts").rows().rows())
+        .hasSize(2);
+    assertThat(resolved).isEmpty();
+  }
+
+  @Test
+  void aGatewayThatReachesAlertmanagerTakesThePlaceOfTwoThatDoNot() {
+    fire();
+    manager.refused.addAll(evaluators());
+    oil("b", 95);
+    pass(9);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a", "b");
+    manager.refused.clear();
+    pass(5);
+    assertThat(evaluators()).hasSize(2);
+    assertThat(resolved).isEmpty();
+  }
+
+  @Test
+  void aFailingQueryRaisesAnAlarmOfItsOwnAndResolvesNone() {
+    fire();
+    run("ALTER TABLE t RENAME TO old");
+    pass(60);
+    assertThat(manager.firing(FAILING, "alert")).containsExactly("hot", "hot");
+    assertThat(rows("SELECT state, error FROM system.alerts").toString())
+        .isEqualTo("[[failing, table \"t\" does not exist], [firing, null]]");
+    run("CREATE VIEW t AS SELECT * FROM old");
+    pass(3);
+    assertThat(manager.firing(FAILING)).isEmpty();
+    assertThat(manager.firing("hot", "farm")).containsExactly("a");
+    assertThat(resolved).isEmpty();
+  }
+
+  @Test
+  void itReadsTheTableThatHasTheNameNow() {
+    fire();
+    run(
+        "CREATE TABLE fresh (farm TEXT, time TIMESTAMPTZ, oil BIGINT, PRIMARY KEY (farm, time))",
+        "INSERT INTO fresh VALUES ('b', now(), 99)",
+        "ALTER TABLE t RENAME TO old; ALTER TABLE fresh RENAME TO t");
+    pass(3);
+    assertThat(manager.firing("hot", "farm")).containsExactly("b");
+  }
+
+  @Test
+  void anOutageLongerThanTheWindowResolvesNothingBeforeCollectorsCatchUp() {
+    fire();
+    stage.cluster.machines().forEach(Machine::losePower);
+    pass(400);
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    pass(20);
+    assertThat(rows(HOT)).isEmpty();
+    oil("a", 91);
+    pass(60);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a");
+    assertThat(resolved).isEmpty();
+  }
+
+  @Test
+  void newEvaluatorsResolveWhatEndedWhileNoneRan() {
+    fire();
+    gateways().forEach(Machine::kill);
+    pass(400);
+    assertThat(manager.firing("hot")).hasSize(1);
+    gateways().forEach(stage.cluster::bootIfDown);
+    pass(40);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void restartsDoNotDelayAPendingAlarm() {
+    run("CREATE ALERT hot EVERY '1 second' FOR '1 minute' AS " + HOT);
+    oil("a", 90);
+    pass(40);
+    gateways().forEach(gateway -> stage.killForAWhile(gateway, Duration.ofSeconds(1)));
+    pass(23);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a");
+  }
+
+  @Test
+  void aWrongClockResolvesNothing() {
+    fire();
+    evaluators().getFirst().shiftWallClock(Duration.ofDays(3));
+    pass(60);
+    assertThat(resolved).isEmpty();
+  }
+
+  @Test
+  void anAlertmanagerThatWasAwayHearsOfEverything() {
+    fire();
+    List<String> raised = new ArrayList<>();
+    manager.watch(alarm ->
+        raised.addAll(manager.fires(alarm) ? List.of(alarm.labels().get("farm")) : List.of()));
+    manager.refused.addAll(gateways());
+    manager.restart();
+    oil("b", 90);
+    pass(5);
+    assertThat(rows("SELECT DISTINCT error FROM system.alerts").toString())
+        .contains("no Alertmanager");
+    oil("b", 10);
+    pass(60);
+    manager.refused.clear();
+    pass(20);
+    assertThat(raised).contains("a", "b");
+    assertThat(manager.firing("hot", "farm")).containsExactly("a");
+  }
+
+  @Test
+  void pausingAndDroppingResolveAndReplacingDoesNot() {
+    fire();
+    run("CREATE OR REPLACE ALERT hot EVERY '3 seconds' FOR '1 hour' AS " + HOT);
+    pass(10);
+    assertThat(resolved).isEmpty();
+    run("ALTER ALERT hot PAUSE");
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+    run("CREATE OR REPLACE ALERT hot EVERY '1 second' AS " + HOT, "ALTER ALERT hot RESUME");
+    pass(3);
+    assertThat(manager.firing("hot")).hasSize(1);
+    run("DROP ALERT hot", "DROP ALERT IF EXISTS hot");
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+    fire();
+    run("DROP DATABASE south");
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+    assertThat(stage.state().catalog().alerts()).isEmpty();
+  }
+
+  @Test
+  void textStaysText() {
+    String farm = "'); DROP TABLE t; -- \"{{ .x }}\" $1 \\ \u00e9\n";
+    run("CREATE ALERT \"h'o\"\"t\" EVERY '1 second' AS SELECT farm, oil AS \"\u00b0C\" FROM t");
+    oil(farm.replace("'", "''"), 90);
+    pass(3);
+    assertThat(manager.firing("h'o\"t", "farm")).containsExactly(farm);
+    assertThat(manager.firing("h'o\"t").getFirst().annotations()).isEqualTo(Map.of("_C", "90"));
+    assertThat(rows("SELECT name FROM tallow_alert_history").toString()).isEqualTo("[[h'o\"t]]");
+  }
+
+  @Test
+  void aForgedHistoryCannotChangeWhoseAlarmItIs() {
+    fire();
+    run(
+        """
+        INSERT INTO tallow_alert_history VALUES
+          ('hot', '{"database":"north","farm":"x"}', now(), 'firing', now(), '{}'),
+          ('hot', '{"a b":"c"}', now(), 'firing', now(), '{}'),
+          ('hot', 'null', now(), 'firing', now(), '{'), ('hot', '{}', now(), 'firing', NULL, NULL)\
+        """);
+    pass(90);
+    assertThat(resolved)
+        .isNotEmpty()
+        .allMatch(alarm ->
+            alarm.labels().equals(Map.of("alertname", "hot", "database", "south", "farm", "x")));
+  }
+
+  @Test
+  void aHistoryThatWasDroppedGetsTheOpenAlarmsAgain() {
+    fire();
+    run("DROP TABLE tallow_alert_history");
+    pass(35);
+    assertThat(rows("SELECT DISTINCT state FROM tallow_alert_history").toString())
+        .isEqualTo("[[firing]]");
+  }
+
+  @Test
+  void tooManyRowsFailTheAlertAndStillRaiseTheFirst() {
+    run(
+        "CREATE ALERT hot EVERY '2 seconds' KEY (n) AS SELECT n FROM t, generate_series(1, 10001) n");
+    oil("a", 1);
+    pass(4);
+    assertThat(manager.firing("hot")).hasSize(10_000);
+    assertThat(manager.firing(FAILING).getFirst().annotations().get("error"))
+        .contains("10000 keys");
+  }
+
+  @Test
+  void theStatementThatIsShownMakesTheSameAlert() {
+    run(
+        "CREATE TABLE \"Big\" (\"Farm\" TEXT, time TIMESTAMPTZ, PRIMARY KEY (\"Farm\", time))",
+        "CREATE ALERT a EVERY '90 seconds' FOR '1 hour' AS SELECT big.farm FROM south.big");
+    Object shown = rows("SHOW CREATE ALERT a").getFirst().getFirst();
+    assertThat(shown.toString()).contains("public.\"Big\"").doesNotContain("south");
+    List<List<Object>> listed = rows("SHOW ALERTS");
+    run("DROP ALERT a", shown.toString());
+    assertThat(rows("SHOW ALERTS")).isEqualTo(listed).hasSize(1);
+  }
+
+  @Test
+  void badDefinitionsAreRefusedAndLeaveNothing() {
+    Map.of(
+            "AS SELECT 1", "needs a period",
+            "EVERY '10 ms' AS SELECT 1", "from 1 second",
+            "EVERY '5' AS SELECT 1", "with a unit",
+            "EVERY '5s' KEY (x) AS SELECT farm FROM t", "does not select",
+            "EVERY '5s' AS SELECT farm AS database FROM t", "cannot be a label",
+            "EVERY '5s' AS SELECT farm AS \"a b\" FROM t", "cannot be a label",
+            "EVERY '5s' AS SELECT farm FROM north.fleet", "another database",
+            "EVERY '5s' AS SELECT node FROM system.nodes", "system table",
+            "EVERY '5s' AS SELECT pg_advisory_lock(1)", "pg_advisory_lock",
+            "EVERY '5s' AS SELECT nothing FROM t", "nothing")
+        .forEach((rest, error) -> assertThat(errorOf("CREATE ALERT a " + rest)).contains(error));
+    assertThat(errorOf("DROP ALERT a")).contains("does not exist");
+    assertThat(rows("SHOW TABLES")).hasSize(1);
+    fire();
+    assertThat(errorOf("CREATE ALERT hot EVERY '5s' AS SELECT 1")).contains("already exists");
+  }
+
+  @Test
+  void versionFiveRefusesAlerts() {
+    var old = new SqlStage(Stage.heldAtVersion(5)) {};
+    assertThat(old.errorOf("CREATE ALERT a EVERY '5s' AS SELECT 1"))
+        .contains("needs cluster version 6");
+    assertThat(old.rows("SHOW ALERTS")).isEmpty();
+    assertThat(old.rows("SELECT * FROM system.alerts")).isEmpty();
+  }
+
+  private void fire() {
+    run("CREATE ALERT hot EVERY '1 second' AS " + HOT);
+    oil("a", 90);
+    pass(4);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a");
+  }
+
+  private List<Machine> gateways() {
+    return stage.cluster.machines(Role.GATEWAY);
+  }
+
+  private List<Machine> evaluators() {
+    String names = (String) rows("SELECT gateways FROM system.alerts").getFirst().getFirst();
+    return List.of(names.split(",", -1)).stream().map(stage.world::machine).toList();
+  }
+
+  private void oil(String farm, int degrees) {
+    run("INSERT INTO t VALUES ('%s', now(), %d)".formatted(farm, degrees));
+  }
+
+  private void pass(int seconds) {
+    stage.world.runFor(Duration.ofSeconds(seconds));
+  }
+}

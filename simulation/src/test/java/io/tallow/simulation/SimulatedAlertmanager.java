@@ -1,0 +1,115 @@
+package io.tallow.simulation;
+
+import io.tallow.gateway.alerts.Alertmanager;
+import io.tallow.gateway.alerts.Alerts;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.sql.SqlEngine;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.World;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Keeps alarms as Alertmanager does: by their labels, until their latest end has passed. */
+final class SimulatedAlertmanager {
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final Duration DELAY = Duration.ofMillis(2);
+
+  record Alarm(
+      Map<String, String> labels, Map<String, String> annotations, long endsAt, String sender) {}
+
+  private final World world;
+  private final Map<Map<String, String>, Alarm> alarms = new HashMap<>();
+  private final List<Consumer<Alarm>> watchers = new ArrayList<>();
+
+  /** The gateways whose requests fail. */
+  final Set<Machine> refused = new HashSet<>();
+
+  SimulatedAlertmanager(World world) {
+    this.world = world;
+  }
+
+  /** Has a gateway that is only a router run alerts too. */
+  void serve(Machine gateway, Router router) {
+    var _ =
+        new Alerts(
+            router,
+            new SqlEngine(SqlLimits.DEFAULT),
+            TextClient.newBackends(world, router),
+            new MemoryBudget("alarms", 128 << 20, ErrorCode.LIMIT_EXCEEDED),
+            List.of(seenFrom(gateway)));
+  }
+
+  Alertmanager seenFrom(Machine gateway) {
+    return body -> {
+      var reply = new CompletableFuture<Void>();
+      world.schedule(
+          DELAY,
+          () -> {
+            if (refused.contains(gateway)) {
+              reply.completeExceptionally(new IOException("Connection refused"));
+            } else {
+              JSON.readTree(body).forEach(alarm -> take(alarm, gateway));
+              reply.complete(null);
+            }
+          });
+      return reply;
+    };
+  }
+
+  private void take(JsonNode json, Machine gateway) {
+    Instant end = Instant.parse(json.get("endsAt").asString());
+    var alarm =
+        new Alarm(
+            texts(json.get("labels")),
+            texts(json.get("annotations")),
+            TimeUnit.MILLISECONDS.toNanos(end.toEpochMilli()),
+            gateway.address().toString());
+    alarms.put(alarm.labels(), alarm);
+    watchers.forEach(watcher -> watcher.accept(alarm));
+  }
+
+  private static Map<String, String> texts(JsonNode object) {
+    Map<String, String> texts = new TreeMap<>();
+    object.properties().forEach(each -> texts.put(each.getKey(), each.getValue().asString()));
+    return texts;
+  }
+
+  void watch(Consumer<Alarm> watcher) {
+    watchers.add(watcher);
+  }
+
+  boolean fires(Alarm alarm) {
+    return alarm.endsAt() > world.wallNanos();
+  }
+
+  List<Alarm> firing(String alert) {
+    return alarms.values().stream()
+        .filter(alarm -> fires(alarm) && alarm.labels().get("alertname").equals(alert))
+        .toList();
+  }
+
+  /** One label of each of an alert's firing alarms, in order. */
+  List<String> firing(String alert, String label) {
+    return firing(alert).stream().map(alarm -> alarm.labels().get(label)).sorted().toList();
+  }
+
+  void restart() {
+    alarms.clear();
+  }
+}

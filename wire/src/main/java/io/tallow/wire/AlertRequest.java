@@ -1,0 +1,57 @@
+package io.tallow.wire;
+
+import io.tallow.model.version.Since;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What gateways ask of each other about alerts. No coordinator takes part. */
+public sealed interface AlertRequest<R> extends Request<R> {
+  /** Asked by a gateway that would run alerts in this one's place. */
+  @Since(6)
+  record IsEvaluating() implements AlertRequest<Evaluating> {}
+
+  /**
+   * The answer.
+   *
+   * @param isFit whether it reaches the storage nodes and an Alertmanager
+   * @param catalogIndex it knows the alerts up to this index
+   */
+  @Since(6)
+  record Evaluating(String gateway, boolean isFit, long catalogIndex) {}
+
+  /**
+   * Lists the alerts that a gateway runs.
+   *
+   * @param databaseId one database, or {@link Token#ALL_DATABASES}
+   * @param catalogIndex the asker's, which the gateway first tries to reach
+   */
+  @Since(6)
+  record ListAlarms(long databaseId, long catalogIndex) implements AlertRequest<AlertStates> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  @Since(6)
+  record AlertStates(List<AlertState> alerts) {}
+
+  /**
+   * One alert on one gateway.
+   *
+   * @param error why its last run failed, if it did
+   * @param trouble why its alarms do not reach an Alertmanager or the history, if they do not
+   */
+  @Since(6)
+  record AlertState(
+      long alertId,
+      String gateway,
+      @Nullable String error,
+      long failingSince,
+      @Nullable String trouble,
+      List<AlarmState> alarms) {}
+
+  /** The key and the details are JSON objects. */
+  @Since(6)
+  record AlarmState(String key, boolean isFiring, long since, String details) {}
+}

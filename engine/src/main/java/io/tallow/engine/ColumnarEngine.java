@@ -8,6 +8,7 @@ import io.tallow.engine.object.CacheRoom;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.PageCache;
 import io.tallow.engine.object.RegionObjects;
+import io.tallow.engine.object.Section;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.Allotment;
 import io.tallow.engine.scan.RegionView;
@@ -126,6 +127,7 @@ public final class ColumnarEngine implements Engine {
                 .read(manifest, 0, -1)
                 .thenApply(bytes -> Manifest.decode(manifest, bytes, objects, resources.cache()));
     return runs.thenApply(all -> {
+      objects.openedWith(all.section(Section.REMOTE));
       long number = regionsOpened.getAndIncrement();
       return new ColumnarRegion(resources, scanner, number, range, objects, manifest, all);
     });
@@ -184,7 +186,8 @@ public final class ColumnarEngine implements Engine {
         Manifest.decode(manifest, contents, RegionObjects.NONE, resources.cache()).within(range);
     return new Listed(
         own.allObjects().stream().map(StoredObject::name).toList(),
-        own.digest().stream().map(StoredObject::name).toList());
+        own.digest().stream().map(StoredObject::name).toList(),
+        own.section(Section.REMOTE));
   }
 
   @Override

@@ -31,7 +31,9 @@ import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -339,7 +341,8 @@ final class ColumnarRegion implements RegionStore, HeirStore {
             RollupKeeper.sparingUnsealed(schema, contents, nowNanos),
             nowNanos);
     boolean isAwaited = RollupKeeper.waitsForFlushOf(plan.memtables(), schema, contents, nowNanos);
-    if (totals == StoredTotals.NONE) {
+    // Totals are computed from objects too.
+    if (totals == StoredTotals.NONE || contents.section(Section.REMOTE).length > 0) {
       return new Replacement(plan, Effort.QUICK, isAwaited);
     }
     RegionView flushed = viewWith(frozen, false);
@@ -377,10 +380,9 @@ final class ColumnarRegion implements RegionStore, HeirStore {
     if (staged != null && hasForeignStage(schema)) {
       return settle(staged.id(), false, nowNanos);
     }
-    int held =
-        Math.max(
-            contents.runsThrough(inPreparation),
-            staged == null ? 0 : contents.runsThrough(staged.read()));
+    Set<ObjectName> held = new HashSet<>(inPreparation);
+    held.addAll(staged == null ? Set.of() : staged.read());
+    held.addAll(Corrections.namesOf(contents.objects().stream().filter(StoredObject::isRemote)));
     RewritePlan plan =
         new CompactionPolicy(
                 range,
@@ -388,14 +390,14 @@ final class ColumnarRegion implements RegionStore, HeirStore {
                 RollupKeeper.sparingUnsealed(schema, contents, nowNanos),
                 nowNanos,
                 mostRuns,
-                held,
+                contents.runsThrough(held),
                 hasTooManyMasks())
             .plan(full);
     if (active.isEmpty() && active.knownSeries() > 0) {
       // Nothing was written since the last flush, so other regions need the room more.
       replaceActive();
     }
-    return plan == null
+    return plan == null || plan.input().stream().anyMatch(StoredObject::isRemote)
         ? null
         : new Replacement(plan, !full && plan.mergesRecentRows() ? Effort.QUICK : Effort.THOROUGH);
   }
@@ -484,6 +486,28 @@ final class ColumnarRegion implements RegionStore, HeirStore {
         new RewritePlan(
             RewritePlan.Kind.COMPACTION, range, readable(), 0, 0, List.of(), kept, nowNanos),
         Effort.QUICK);
+  }
+
+  @Override
+  public Rewrite revise() {
+    Manifest current = readable();
+    return new Revision() {
+      @Override
+      CompletableFuture<Manifest> contents() {
+        return completedFuture(current);
+      }
+    };
+  }
+
+  @Override
+  public List<ObjectName> newestObjectsFirst() {
+    Manifest contents = versions.current().manifest;
+    Comparator<StoredObject> byTime = Comparator.comparingLong(each -> each.extent().maxTime());
+    return Stream.concat(
+            contents.digest().stream(), contents.allObjects().stream().sorted(byTime.reversed()))
+        .map(StoredObject::name)
+        .distinct()
+        .toList();
   }
 
   @Override
@@ -678,7 +702,7 @@ final class ColumnarRegion implements RegionStore, HeirStore {
             });
     return Stream.concat(
             buckets, contents.objects().reversed().stream().map(each -> new Hot(each, fields)))
-        .filter(hot -> hot.object.extent().maxTime() >= minTime)
+        .filter(hot -> hot.object.extent().maxTime() >= minTime && !hot.object.isRemote())
         .limit(MOST_HOT_OBJECTS)
         .toList();
   }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * only runs of similar size, so a sample is rewritten about once each time its run grows fourfold.
  *
  * @param mostRuns how many runs one rewrite may read
- * @param heldRuns how many of the oldest runs a correction needs as they are
+ * @param heldRuns how many of the oldest runs must stay as they are, for a correction or because
+ *     they are remote
  * @param masksMustGo whether masks take too much memory to wait for further ones
  */
 record CompactionPolicy(

@@ -33,7 +33,11 @@ final class DigestCheck {
       latest =
           name == null
               ? completedFuture(true)
-              : Futures.all(manifest.digest().stream().map(each -> check(each, name)).toList());
+              : Futures.all(
+                  manifest.digest().stream()
+                      .filter(each -> !each.isRemote())
+                      .map(each -> check(each, name))
+                      .toList());
     }
     return latest;
   }

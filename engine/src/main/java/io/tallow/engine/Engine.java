@@ -53,8 +53,14 @@ public interface Engine {
   /** Gives the objects that a region would open with, apart from the manifest itself. */
   Listed objectsOf(KeyRange range, ObjectName manifest, byte[] contents);
 
-  /** {@code dispensable} are those among {@code all} that only repeat rows, and may be lost. */
-  record Listed(List<ObjectName> all, List<ObjectName> dispensable) {}
+  /**
+   * A manifest's objects.
+   *
+   * @param dispensable those that only repeat rows, and may be lost
+   * @param remote its {@link Section#REMOTE}
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Listed(List<ObjectName> all, List<ObjectName> dispensable, byte[] remote) {}
 
   /**
    * Scans snapshots of one table into one result, in turns of about a millisecond. The first may

@@ -260,6 +260,12 @@ public interface RegionStore {
   /** Starts a rewrite of only the manifest, which then lists no lost objects. */
   Rewrite relist(TableSchema schema, long nowNanos);
 
+  /** Starts a rewrite that changes nothing but the sections that are put into it. */
+  Rewrite revise();
+
+  /** Returns the installed manifest's objects, first those that queries are likeliest to read. */
+  List<ObjectName> newestObjectsFirst();
+
   /** Loads the {@link #hotParts} into the cache, in the background. */
   CompletableFuture<?> warm(long nowNanos, BitSet fields);
 

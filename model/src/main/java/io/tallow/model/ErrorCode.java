@@ -69,6 +69,9 @@ public enum ErrorCode {
   /** A schema change came too late for its ticket, and was not run (S18). */
   @Since(5)
   OVERTAKEN("57P03", 503),
+  /** The cluster takes no more writes, since another is to take its place (S30). */
+  @Since(6)
+  HANDED_OVER("57P03", 503),
   /** This coordinator does not lead and did nothing. Its callers try another. */
   NOT_LEADER("57P03", 503);
 

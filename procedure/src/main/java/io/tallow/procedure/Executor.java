@@ -237,6 +237,7 @@ public final class Executor<P extends Step<P>, C> {
       }
       case Outcome.Done<P, C> done -> {
         done.changes().forEach(host::change);
+        done.sequels().forEach(this::submitAnew);
         Failure failure = procedure.failure();
         // Any successor would reach this same end, so its listeners need not wait for one more
         // entry.

@@ -19,8 +19,17 @@ public sealed interface Outcome<P, C> {
   record Next<P, C>(List<C> changes, P step, List<Submission<P>> children)
       implements Outcome<P, C> {}
 
-  /** Makes changes and finishes, in one entry. The count goes into the {@link Result}. */
-  record Done<P, C>(List<C> changes, long count) implements Outcome<P, C> {
+  /**
+   * Makes changes and finishes, in one entry. The count goes into the {@link Result}.
+   *
+   * @param sequels procedures that begin in that entry, and that nobody waits for
+   */
+  record Done<P, C>(List<C> changes, long count, List<Submission<P>> sequels)
+      implements Outcome<P, C> {
+    public Done(List<C> changes, long count) {
+      this(changes, count, List.of());
+    }
+
     public Done(List<C> changes) {
       this(changes, 0);
     }

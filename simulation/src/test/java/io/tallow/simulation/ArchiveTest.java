@@ -335,7 +335,7 @@ final class ArchiveTest extends SqlStage {
             .await(
                 stage.start(
                     new Operation.Restore(
-                        "copy", archive.folder().toString(), Ttl.NONE, 0, DATABASE, moment)))
+                        "copy", archive.folder().toString(), Ttl.NONE, 0, DATABASE, moment, false)))
             .id();
     stage.world.runFor(Duration.ofMinutes(5));
     release.complete(null);

@@ -97,7 +97,8 @@ final class ArchiveUnderFaultsTest {
     for (Restorable each : chosen) {
       List<String> names = databasesAt(site, folder, each.point);
       Failure failure =
-          site.run(new Operation.RestoreAll(names, folder, 0, Ttl.NONE, each.point)).failure();
+          site.run(new Operation.RestoreAll(names, folder, 0, Ttl.NONE, each.point, false))
+              .failure();
       RestoredTenant.require(failure == null, each.point + ": " + failure);
       for (int i = 0; i < run.tenants.size(); i++) {
         SqlTenant tenant = run.tenants.get(i);

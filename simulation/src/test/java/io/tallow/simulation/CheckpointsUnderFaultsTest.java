@@ -37,13 +37,19 @@ final class CheckpointsUnderFaultsTest {
         case RegionRequest.Rebuild was ->
             new RegionRequest.Rebuild(
                 was.folder(), was.backupId(), was.filedUnder(), plantIn(was.region()));
-        case ArchiveRequest.RecoverRegion(var folder, var source, long regionId, var placement) ->
+        case ArchiveRequest.RecoverRegion(
+                var folder,
+                var source,
+                long regionId,
+                var placement,
+                boolean attaches) ->
             new ArchiveRequest.RecoverRegion(
                 folder,
                 new Archived.Region(
                     plantIn(source.checkpoint()), source.listing(), source.pieces()),
                 regionId,
-                placement);
+                placement,
+                attaches);
         default -> request;
       };
     }

@@ -43,6 +43,8 @@ enum Invariant {
   RECORDS_ARE_STAMPED,
   /** A backup restores what its database held at one moment while it ran (S26). */
   A_BACKUP_IS_ONE_MOMENT,
+  /** Once a hand-over is complete, no node logs a write (S30). */
+  A_HAND_OVER_LOSES_NOTHING,
   /** A copy of the coordinators probes none of the original's nodes, and routes to none (S17). */
   A_COPY_KEEPS_APART,
 

@@ -79,7 +79,8 @@ final class LoneHostModelTest {
         }
       }
       archive.awaitRound();
-      archive.restore("copy", DATABASE, archive.latest(), Operation.Restore.Ttl.KEEP);
+      var _ = stage.cluster.fetches().hold();
+      archive.attach("copy", DATABASE, archive.latest(), Operation.Restore.Ttl.KEEP);
       for (String table : onlyInView == null ? List.of("t") : List.of("t", "v")) {
         assertThat(daysIn("copy." + table))
             .as("the archive after %s", steps)

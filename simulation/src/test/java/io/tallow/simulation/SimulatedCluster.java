@@ -106,6 +106,7 @@ final class SimulatedCluster {
 
   private BiPredicate<Machine, Request<?>> droppedCalls = (_, _) -> false;
   private CompletableFuture<Void> releaseOfCalls = new CompletableFuture<>();
+  private final Fetches fetches = new Fetches(this::committedState);
   private Predicate<Request<?>> heldRequests = _ -> false;
   private CompletableFuture<Void> releaseOfRequests = new CompletableFuture<>();
 
@@ -328,12 +329,25 @@ final class SimulatedCluster {
     return releaseOfRequests;
   }
 
+  Fetches fetches() {
+    return fetches;
+  }
+
   void rewriteStorageRequests(UnaryOperator<Request<?>> change) {
     rewrite = change;
   }
 
   void watchLogs(ObjLongConsumer<LogRecord> watcher) {
     logWatcher = watcher;
+  }
+
+  void alsoWatchLogs(ObjLongConsumer<LogRecord> watcher) {
+    ObjLongConsumer<LogRecord> first = logWatcher;
+    logWatcher =
+        (record, index) -> {
+          first.accept(record, index);
+          watcher.accept(record, index);
+        };
   }
 
   ClusterState committedState() {
@@ -500,8 +514,8 @@ final class SimulatedCluster {
                     2,
                     mostRegions),
                 client,
-                StampChecks.watching(log, logWatcher),
-                new ReplicatedObjects(loop, network, log, client),
+                StampChecks.watching(log, (record, index) -> logWatcher.accept(record, index)),
+                fetches.around(new ReplicatedObjects(loop, network, log, client), loop),
                 own == null
                     ? engines.apply(
                         new ColumnarEngine(loop.workers(), 2, engineMemory, loop::nanoTime))

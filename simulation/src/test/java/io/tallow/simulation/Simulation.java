@@ -264,7 +264,7 @@ final class Simulation {
     awaitTenants(SqlTenant::audit);
   }
 
-  private void awaitTenants(Consumer<SqlTenant> task) {
+  void awaitTenants(Consumer<SqlTenant> task) {
     tenants.forEach(task);
     violations.check(
         Invariant.EVERYTHING_FINISHES,

@@ -72,13 +72,42 @@ record StageArchive(Stage stage, Path folder) {
 
   /** Gives the error, or nothing. */
   String tryRestore(String copy, String source, Wish wish, Ttl ttl) {
+    return tryRestore(copy, source, wish, ttl, false);
+  }
+
+  String tryRestore(String copy, String source, Wish wish, Ttl ttl, boolean attach) {
     Failure failure =
-        stage.run(new Operation.Restore(copy, folder.toString(), ttl, 0, source, wish)).failure();
+        stage
+            .run(new Operation.Restore(copy, folder.toString(), ttl, 0, source, wish, attach))
+            .failure();
     return failure == null ? "" : failure.message();
   }
 
   void restore(String copy, String source, Wish wish, Ttl ttl) {
     assertThat(tryRestore(copy, source, wish, ttl)).isEmpty();
+  }
+
+  void attach(String copy, String source, Wish wish, Ttl ttl) {
+    assertThat(tryRestore(copy, source, wish, ttl, true)).isEmpty();
+  }
+
+  /**
+   * Puts a copy in a database's place that has all its rows, and reads the flushed ones in place.
+   */
+  void reattach(TextClient client, String database) {
+    Wish moment = moment();
+    assertThat(client.decide(database, "DROP DATABASE " + database).error()).isEmpty();
+    attach(database, database, new Wish(history(), moment.atMillis(), 0), Ttl.KEEP);
+  }
+
+  void awaitFetches() {
+    assertThat(stage.world.runUntil(() -> stage.running("attach") == null, Duration.ofMinutes(2)))
+        .as(this::waitOfAttach)
+        .isTrue();
+  }
+
+  String waitOfAttach() {
+    return stage.await(stage.ask(new AdminRequest.ListProcedures(null, 0))).procedures().toString();
   }
 
   List<Reports.History> histories() {

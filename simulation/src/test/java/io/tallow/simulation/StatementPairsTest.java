@@ -291,12 +291,15 @@ final class StatementPairsTest {
           new Outcome(
               replies.stream().sorted().toList(), contents, database.contents(first.client()));
       if (archive != null && !outcome.afterExpiry().isEmpty()) {
-        archive.restore("copy", database.name(), archive.moment(), Operation.Restore.Ttl.KEEP);
+        CompletableFuture<Void> fetches = stage.cluster.fetches().hold();
+        archive.attach("copy", database.name(), archive.moment(), Operation.Restore.Ttl.KEEP);
         SampleDatabase copy = database.restoredAs("copy");
         assertThat(copy.contents(first.client()))
             .as("the archive of %s", senders)
             .isEqualTo(outcome.afterExpiry());
         drop(copy);
+        fetches.complete(null);
+        archive.awaitFetches();
       }
       drop(database);
       return outcome;

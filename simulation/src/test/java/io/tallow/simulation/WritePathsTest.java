@@ -21,13 +21,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Writes random rows in every way that a client can, among changes of the TTL and the default,
- * repeats under a key, undone drops, failovers and a restore. The table and its view must equal a
- * plain model.
+ * repeats under a key, undone drops, failovers, an attach and a restore. The table and its view
+ * must equal a plain model.
  */
 final class WritePathsTest {
   private enum Way {
@@ -119,6 +120,9 @@ final class WritePathsTest {
           StageArchive.start(stage, backup.resolveSibling(backup.getFileName() + "-archive"));
       Archived.Wish moment = null;
       List<List<Object>> rowsThen = null;
+      CompletableFuture<Void> fetches = stage.cluster.fetches().hold();
+      // A restore brings back no rows that a shorter TTL hides, and the model has no rule for that.
+      int attachesAt = hasWindow ? STEPS : stage.world.random().nextInt(STEPS);
       for (int i = 0; i < STEPS; i++) {
         step();
         failOverSometimes();
@@ -126,6 +130,13 @@ final class WritePathsTest {
         if (i == STEPS / 2) {
           rowsThen = client.decide(DATABASE, ALL_ROWS).rows().rows();
           moment = archive.moment();
+        }
+        if (i == attachesAt) {
+          sent.add("it is attached from its archive");
+          archive.reattach(client, DATABASE);
+          repeats.clear();
+        } else if (i == attachesAt + STEPS / 2) {
+          fetches.complete(null);
         }
       }
       archive.awaitRound();

@@ -15,6 +15,7 @@ import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.storage.upkeep.Purges;
 import io.tallow.storage.write.ChangeLog;
 import io.tallow.storage.write.CheckpointPauses;
+import io.tallow.storage.write.WriteGate;
 import io.tallow.storage.write.Writes;
 import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.CoordinatorRequest.Lease;
@@ -36,6 +37,7 @@ final class LeaseWork {
   private final Regions regions;
   private final Writes writes;
   private final CheckpointPauses pauses;
+  private final WriteGate gate;
   private final Scans scans;
   private final Census census;
   private final Housekeeper housekeeper;
@@ -57,7 +59,8 @@ final class LeaseWork {
     pauses = new CheckpointPauses(services.loop());
     ChangeLog changes =
         new ChangeLog(log, services.network().stamp(), pauses, regions, housekeeper, briefer);
-    writes = new Writes(services, changes, regions, versions, housekeeper);
+    gate = new WriteGate(lease, regions);
+    writes = new Writes(services, changes, gate, regions, versions, housekeeper);
     procedureWork =
         new ProcedureWork(
             services, regions, housekeeper, briefer, writes::hasRoomFor, this::logEnd);
@@ -127,6 +130,17 @@ final class LeaseWork {
       case ArchiveRequest<?> work -> procedureWork.handle(work);
       case StorageRequest.FindSuccessor find ->
           CompletableFuture.completedFuture(handovers.find(find));
+      case StorageRequest.GateWrites orders -> {
+        requireLease(orders.lease());
+        yield gate.follow(orders)
+            .thenApply(_ -> {
+              // Its regions have closed without waiting for their writes.
+              if (log.ended().isDone()) {
+                throw new TallowException(ErrorCode.UNAVAILABLE, "the node has lost its lease");
+              }
+              return Done.DONE;
+            });
+      }
       case StorageRequest.TakeOver orders -> {
         requireLease(orders.lease());
         yield regions.apply(

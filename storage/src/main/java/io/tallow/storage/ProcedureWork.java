@@ -53,7 +53,7 @@ final class ProcedureWork {
     this.services = services;
     this.regions = regions;
     this.housekeeper = housekeeper;
-    copies = new BackupCopies(services);
+    copies = new BackupCopies(services, regions, housekeeper);
     snapshots = new SnapshotKeeper(services, regions);
     corrector = new Corrector(services, regions, housekeeper);
   }
@@ -153,6 +153,8 @@ final class ProcedureWork {
   private CompletableFuture<RegionRequest.HandedDown> link(Region parent, List<Long> children) {
     Placement placement = parent.spec().placement();
     List<ObjectName> objects = parent.store().liveObjects();
+    List<ObjectName> local =
+        objects.stream().filter(name -> !parent.folder().isRemote(name)).toList();
     ObjectName manifest = parent.folder().manifest();
     var reply =
         new RegionRequest.HandedDown(
@@ -163,7 +165,7 @@ final class ProcedureWork {
     long parentId = parent.spec().regionId();
     return CompletableFuture.allOf(
             children.stream()
-                .map(child -> services.objects().link(placement, parentId, child, objects))
+                .map(child -> services.objects().link(placement, parentId, child, local))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> reply);
   }

@@ -135,7 +135,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   private Object answer(Request<?> request) {
     asked.add(request);
     return switch (request) {
-      case CoordinatorRequest.AcquireLease _ -> new CoordinatorRequest.Lease(++lease, 1);
+      case CoordinatorRequest.AcquireLease _ -> new CoordinatorRequest.Lease(++lease, 1, false);
       case CommitManifest commit ->
           new CoordinatorRequest.Committed(acceptsCommit.test(commit), PLACEMENT, neverAccepted);
       case CoordinatorRequest.BeginRewrite _ -> new CoordinatorRequest.Permit(true);

@@ -51,14 +51,23 @@ public sealed interface ArchiveRequest<R> extends StorageRequest.ForProcedure<R>
    *
    * @param partial for each unfinished region, what has been copied so far
    * @param missing why something could not be read from the disk nodes
+   * @param borrows whether they name the files of remote objects, which no earlier round may name
    */
   @Since(6)
   record Copies(
-      List<Archived.Stored> whole, List<Archived.Stored> partial, @Nullable String missing) {}
+      List<Archived.Stored> whole,
+      List<Archived.Stored> partial,
+      @Nullable String missing,
+      boolean borrows) {}
 
-  /** Rebuilds a region into the folder of a new one, which has no owner yet. */
+  /**
+   * Rebuilds a region into the folder of a new one, which has no owner yet.
+   *
+   * @param attaches whether its older objects stay in the archive for now
+   */
   @Since(6)
-  record RecoverRegion(String folder, Archived.Region source, long regionId, Placement placement)
+  record RecoverRegion(
+      String folder, Archived.Region source, long regionId, Placement placement, boolean attaches)
       implements ArchiveRequest<Recovered> {}
 
   @Since(6)
@@ -73,4 +82,25 @@ public sealed interface ArchiveRequest<R> extends StorageRequest.ForProcedure<R>
   @Since(6)
   record SearchArchived(String folder, List<Archived.Region> regions, ScanPlan plan)
       implements ArchiveRequest<RegionRequest.Searched> {}
+
+  /** Asks an owner what its regions in some databases have yet to fetch from an archive. */
+  @Since(6)
+  record ReportUnfetched(List<Long> databaseIds) implements ArchiveRequest<Unfetched> {}
+
+  /** Asks what some manifests say is remote. It fails if one of them has been deleted. */
+  @Since(6)
+  record ReadUnfetched(List<Manifest> manifests) implements ArchiveRequest<Unfetched> {}
+
+  @Since(6)
+  record Manifest(long regionId, KeyRange range, Placement placement, ObjectName name) {}
+
+  /** {@code error} is why one of those objects could not be fetched. */
+  @Since(6)
+  record Unfetched(long bytes, @Nullable String error) {
+    public static final Unfetched NONE = new Unfetched(0, null);
+
+    public Unfetched plus(Unfetched other) {
+      return new Unfetched(bytes + other.bytes, error != null ? error : other.error);
+    }
+  }
 }

@@ -1,5 +1,7 @@
 package io.tallow.wire;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.model.version.Since;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,7 +23,8 @@ public record ArchiveState(
     long startedAtMillis,
     @Nullable Head head,
     @Nullable Head origin,
-    List<Floor> floors) {
+    List<Floor> floors,
+    @Nullable HandOver handOver) {
   /**
    * A round that has committed. Rounds count up from 1 in each history.
    *
@@ -45,17 +48,44 @@ public record ArchiveState(
   @Since(6)
   public record Floor(String history, long round, long millis) {}
 
+  /** A hand-over that has not been cancelled (S30). No other has its number. */
+  @Since(value = 6, hint = true)
+  public record HandOver(long number, Phase phase) {}
+
+  @Since(value = 6, hint = true)
+  public enum Phase {
+    REFUSES_STATEMENTS,
+    REFUSES_WRITES_TOO,
+    /** The archive has all that was acknowledged. */
+    COMPLETE
+  }
+
+  public static TallowException handedOver() {
+    return new TallowException(
+        ErrorCode.HANDED_OVER,
+        "this cluster hands over to another site, and takes no writes or changes; use that site,"
+            + " or run tallow archive hand-over --cancel");
+  }
+
   public static ArchiveState stopped(String folder, String history) {
-    return new ArchiveState(folder, history, 0, false, 0, null, null, List.of());
+    return new ArchiveState(folder, history, 0, false, 0, null, null, List.of(), null);
   }
 
   public ArchiveState running(long keep, long nowMillis) {
     return new ArchiveState(
-        folder, history, keep, true, isRunning ? startedAtMillis : nowMillis, head, origin, floors);
+        folder,
+        history,
+        keep,
+        true,
+        isRunning ? startedAtMillis : nowMillis,
+        head,
+        origin,
+        floors,
+        handOver);
   }
 
   public ArchiveState stopped() {
-    return new ArchiveState(folder, history, keepMillis, false, 0, head, origin, floors);
+    return new ArchiveState(folder, history, keepMillis, false, 0, head, origin, floors, handOver);
   }
 
   /** For a cluster that may no longer be the only one with its past. */
@@ -68,13 +98,14 @@ public record ArchiveState(
         startedAtMillis,
         null,
         head == null ? origin : head,
-        floors);
+        floors,
+        handOver);
   }
 
   public ArchiveState after(Head next) {
     var later =
         new ArchiveState(
-            folder, history, keepMillis, isRunning, startedAtMillis, next, null, floors);
+            folder, history, keepMillis, isRunning, startedAtMillis, next, null, floors, handOver);
     return head == null ? later.with(new Floor(history, next.round, next.millis)) : later;
   }
 
@@ -85,7 +116,16 @@ public record ArchiveState(
                 Stream.of(floor))
             .toList();
     return new ArchiveState(
-        folder, history, keepMillis, isRunning, startedAtMillis, head, origin, raised);
+        folder, history, keepMillis, isRunning, startedAtMillis, head, origin, raised, handOver);
+  }
+
+  public ArchiveState handingOver(@Nullable HandOver other) {
+    return new ArchiveState(
+        folder, history, keepMillis, isRunning, startedAtMillis, head, origin, floors, other);
+  }
+
+  public boolean refusesWrites() {
+    return handOver != null && handOver.phase != Phase.REFUSES_STATEMENTS;
   }
 
   public Floor floorOf(String anyHistory) {

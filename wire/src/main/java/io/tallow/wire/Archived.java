@@ -2,7 +2,10 @@ package io.tallow.wire;
 
 import io.tallow.model.ObjectName;
 import io.tallow.model.version.Since;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Where things lie in an archive (S27). These records are stored there, and sent between nodes. */
@@ -19,6 +22,30 @@ public final class Archived {
 
   @Since(6)
   public record Item(ObjectName name, Place place) {}
+
+  /** Objects that a region reads where they lie in an archive (S29). Manifests store this. */
+  @Since(6)
+  public record Remote(String folder, List<Item> items) {
+    public static final Remote NONE = new Remote("", List.of());
+
+    public static Remote ofSection(byte[] section) {
+      return section.length == 0 ? NONE : Codec.decode(section, Remote.class);
+    }
+
+    public byte[] toSection() {
+      return items.isEmpty() ? new byte[0] : Codec.encode(this);
+    }
+
+    public Remote only(Collection<ObjectName> names) {
+      Set<ObjectName> wanted = new HashSet<>(names);
+      List<Item> left = items.stream().filter(item -> wanted.contains(item.name)).toList();
+      return left.isEmpty() ? NONE : new Remote(folder, left);
+    }
+
+    public long bytes() {
+      return items.stream().mapToLong(item -> item.place.length()).sum();
+    }
+  }
 
   /** One manifest of a region, and the place of its {@link Listing}. */
   @Since(6)

@@ -75,7 +75,7 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   }
 
   /** A lease, and the Raft index at which it was granted. Its log has no segment yet. */
-  record Lease(long id, long index) {}
+  record Lease(long id, long index, @Since(6) boolean refusesWrites) {}
 
   /**
    * Asks which disk nodes a writer's next segment should use. It changes nothing. Too few disks is

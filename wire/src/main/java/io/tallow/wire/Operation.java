@@ -44,11 +44,12 @@ public sealed interface Operation {
       String folder,
       int number,
       Restore.@Nullable Ttl ttl,
-      @Since(6) Archived.@Nullable Point point)
+      @Since(6) Archived.@Nullable Point point,
+      @Since(6) boolean attach)
       implements Operation {
     public RestoreAll(
         List<String> databases, String folder, int number, Restore.@Nullable Ttl ttl) {
-      this(databases, folder, number, ttl, null);
+      this(databases, folder, number, ttl, null, false);
     }
   }
 
@@ -58,6 +59,7 @@ public sealed interface Operation {
    * @param number which of the folder's backups, or 0 for the latest
    * @param source the database's name in a backup of the whole cluster, if it differs
    * @param wish which checkpoint of an archive, or null for the latest
+   * @param attach whether it serves from the archive, before it has copied
    */
   record Restore(
       String database,
@@ -65,11 +67,12 @@ public sealed interface Operation {
       @Nullable Ttl ttl,
       int number,
       @Nullable String source,
-      @Since(6) Archived.@Nullable Wish wish)
+      @Since(6) Archived.@Nullable Wish wish,
+      @Since(6) boolean attach)
       implements Operation {
     public Restore(
         String database, String folder, @Nullable Ttl ttl, int number, @Nullable String source) {
-      this(database, folder, ttl, number, source, null);
+      this(database, folder, ttl, number, source, null, false);
     }
 
     public Restore(String database, String folder, @Nullable Ttl ttl) {
@@ -91,6 +94,14 @@ public sealed interface Operation {
 
   @Since(6)
   record StopArchive() implements Operation {}
+
+  /** Stops all writes and statements, and ends once the archive has every earlier one. */
+  @Since(6)
+  record HandOver() implements Operation {}
+
+  /** Takes writes again. It names its hand-over, so that it cannot arrive late and undo another. */
+  @Since(6)
+  record CancelHandOver(long number) implements Operation {}
 
   /** Removes a history's claim, so that the cluster which archives to that folder may prune it. */
   @Since(6)

@@ -118,9 +118,10 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
   record Rebuild(String folder, String backupId, long filedUnder, RegionCheckpoint region)
       implements RegionRequest<Rebuilt> {}
 
-  /** {@code toCopy} are those of its objects that lie on the disk nodes. */
+  /** {@code toCopy} are those of its objects that lie on the disk nodes, or are {@code remote}. */
   @Since(6)
-  record Rebuilt(Exported contents, List<ObjectName> toCopy, Largest ofOthers) {}
+  record Rebuilt(
+      Exported contents, List<ObjectName> toCopy, Largest ofOthers, Archived.Remote remote) {}
 
   /** Copies those objects that a backup's folder lacks. It fails as {@link Rebuild} does. */
   @Since(6)
@@ -130,7 +131,8 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
       long filedUnder,
       long regionId,
       Placement placement,
-      List<ObjectName> objects)
+      List<ObjectName> objects,
+      Archived.Remote remote)
       implements RegionRequest<Largest> {}
 
   /** The size of the largest among some objects. */

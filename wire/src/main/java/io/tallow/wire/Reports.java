@@ -41,7 +41,8 @@ public final class Reports {
       long lagMillis,
       List<String> otherClaims,
       String activity,
-      @Nullable String error) {}
+      @Nullable String error,
+      ArchiveState.@Nullable HandOver handOver) {}
 
   /**
    * The cluster's time, by which rows expire, beside what the hosts' clocks say.

@@ -334,4 +334,11 @@ public sealed interface StorageRequest<R> extends Request<R> {
 
   @Since(5)
   record NextRoutes(List<Route> routes) {}
+
+  /**
+   * Has a lease refuse all writes, or take them again, unless it has had a later index (S30). The
+   * reply comes once the writes that it took before have been acknowledged or withdrawn.
+   */
+  @Since(6)
+  record GateWrites(long lease, long index, boolean refuses) implements StorageRequest<Done> {}
 }

@@ -42,6 +42,22 @@ public final class ArchiveCommand {
   }
 
   @Command(
+      name = "hand-over",
+      description = {
+        "Refuse all writes and changes, and wait until the archive has every earlier one.",
+        "Another cluster can then restore it without a loss."
+      })
+  void handOver(
+      @Option(
+              names = "--cancel",
+              description = "Take writes again, if no other cluster has taken any.")
+          boolean cancel,
+      @Mixin AdminApi api)
+      throws IOException {
+    api.run("archive/hand-over", "cancel", cancel);
+  }
+
+  @Command(
       description = {
         "Say that no cluster writes a history any more.",
         "The cluster that archives to the folder then deletes its moments as they pass --keep."

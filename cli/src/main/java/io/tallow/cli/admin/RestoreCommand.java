@@ -67,6 +67,11 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Which of an archive's histories. Default: this cluster's, or the only one.")
   @Nullable String history;
 
+  @Option(
+      names = "--attach",
+      description = "Serve from an archive at once, and copy its older rows in the background.")
+  boolean attach;
+
   @Mixin AdminApi api = new AdminApi();
 
   @Override
@@ -88,6 +93,8 @@ public final class RestoreCommand implements Callable<Integer> {
         before,
         "history",
         history,
+        "attach",
+        attach ? true : null,
         "folder",
         folder,
         "ttl",

@@ -2,6 +2,8 @@ package io.tallow.cli.cluster;
 
 import io.tallow.cli.common.Output;
 import io.tallow.cli.server.SharedOptions;
+import io.tallow.disk.backup.ArchiveFolder;
+import io.tallow.wire.ArchiveState;
 import io.tallow.wire.Reports;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -71,9 +73,19 @@ final class StatusCommand implements Callable<Integer> {
     if (archive.error() != null) {
       lines.add("Archive: " + archive.error());
     }
+    ArchiveState.HandOver handOver = archive.handOver();
+    if (handOver != null) {
+      lines.add(
+          handOver.phase() == ArchiveState.Phase.COMPLETE
+              ? "Archive: the cluster has handed over, and takes no writes; history %s has them all"
+                  .formatted(archive.history())
+              : "Archive: a hand-over is under way; tallow procedures shows what it waits for");
+    }
     for (String claim : archive.otherClaims()) {
       lines.add(
-          "Archive: nothing is pruned while history %1$s claims it; if no cluster writes that, run tallow archive forget %1$s %2$s"
+          (ArchiveFolder.isReaders(claim)
+                  ? "Archive: nothing is pruned until the cluster that is attached as %1$s has fetched everything; if it is gone for good, run tallow archive forget %1$s %2$s"
+                  : "Archive: nothing is pruned while history %1$s claims it; if no cluster writes that, run tallow archive forget %1$s %2$s")
               .formatted(claim, archive.folder()));
     }
     return lines;

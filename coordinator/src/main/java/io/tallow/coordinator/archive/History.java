@@ -11,6 +11,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.ArchiveState;
+import io.tallow.wire.Archived;
 import io.tallow.wire.Codec;
 import io.tallow.wire.Done;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Reads and writes the rounds of one history. They form <em>chains</em>: the first round of a chain
@@ -35,6 +37,7 @@ record History(ArchiveFolder folder, String id) {
       Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-([cg])");
   private static final Pattern DRAFT = Pattern.compile("\\d{1,18}-\\d{10}-\\p{XDigit}+");
   private static final Pattern MARKER = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
+  private static final Pattern LOAN = Pattern.compile("(\\d{1,18})-\\p{XDigit}+");
 
   /**
    * What the name of a chain's folder says of its first round, so that a search reads few files.
@@ -238,6 +241,30 @@ record History(ArchiveFolder folder, String id) {
             read.stream()
                 .flatMap(Optional::stream)
                 .map(bytes -> Codec.decode(bytes, ArchiveRequest.Copies.class))
+                .toList());
+  }
+
+  CompletableFuture<Done> writeLoan(long round, ArchiveRequest.Copies copies) {
+    String name = round + "-" + Long.toHexString(files().loop().random().nextLong());
+    return files().write(ArchiveFolder.loansOf(id) + "/" + name, Codec.encode(copies));
+  }
+
+  /** The listings of the rounds from this one on that name files of remote objects (S29). */
+  CompletableFuture<List<Archived.Stored>> loansFrom(long round) {
+    String all = ArchiveFolder.loansOf(id);
+    return files()
+        .list(all)
+        .thenCompose(names ->
+            Parallel.map(
+                files().loop(),
+                names.stream()
+                    .map(LOAN::matcher)
+                    .filter(name -> name.matches() && Long.parseLong(name.group(1)) >= round)
+                    .toList(),
+                name -> decode(all + "/" + name.group(), ArchiveRequest.Copies.class)))
+        .thenApply(loans ->
+            loans.stream()
+                .flatMap(each -> Stream.concat(each.whole().stream(), each.partial().stream()))
                 .toList());
   }
 

@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>It waits for a round that began after that.
  *   <li>It publishes the floors.
  *   <li>It lists the claims, and stops unless ours is the only one.
- *   <li>It marks every file that each floor's round names. Later rounds name only those, and their
- *       own.
+ *   <li>It marks every file that each floor's round names. Later rounds name only those, their own,
+ *       and those that they borrow from an attach. It marks the last too, by their loans.
  *   <li>It deletes the unmarked files of the rounds below the floors.
  * </ol>
  */
@@ -199,11 +200,16 @@ final class Pruning {
     return history
         .rounds(first, first + 1)
         .thenCompose(rounds -> history.wholeHoldings(rounds.getFirst()))
-        .thenCompose(whole -> {
-          whole.pieces().forEach(piece -> marked.add(piece.directory().file()));
+        .thenCombine(
+            history.loansFrom(first),
+            (whole, loans) -> {
+              whole.pieces().forEach(piece -> marked.add(piece.directory().file()));
+              return Stream.concat(whole.manifests().stream(), loans.stream());
+            })
+        .thenCompose(listings -> {
           return Parallel.each(
               loop,
-              whole.manifests().iterator(),
+              listings.iterator(),
               stored -> {
                 marked.add(stored.listing().file());
                 return history
@@ -240,6 +246,8 @@ final class Pruning {
             _ -> deleteBelow(files, ArchiveFolder.floorsOf(history.id()), floor, Set.of(), false))
         .thenCompose(
             _ -> deleteBelow(files, ArchiveFolder.draftsOf(history.id()), floor, Set.of(), false))
+        .thenCompose(
+            _ -> deleteBelow(files, ArchiveFolder.loansOf(history.id()), floor, Set.of(), false))
         .thenCompose(_ -> history.allChains())
         .thenCompose(chains ->
             Parallel.inTurn(

@@ -198,6 +198,10 @@ final class RoundCopies {
         new ArchiveRequest.ArchiveRegions(
             rounds.destination(round), regions.stream().map(this::wanted).toList());
     return ask(workerFor(regions.getFirst().getLast().lease()), request)
+        .thenCompose(copies ->
+            copies.borrows()
+                ? rounds.noteLoan(round, copies).thenApply(_ -> copies)
+                : completedFuture(copies))
         .thenCompose(copies -> {
           holdings.add(copies);
           List<List<Region>> left =

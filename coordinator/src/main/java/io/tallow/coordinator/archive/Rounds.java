@@ -429,6 +429,11 @@ final class Rounds {
     return history.writeDraft(round, drafts++, copies);
   }
 
+  /** It comes before anything else names those listings, so pruning finds what they borrow. */
+  CompletableFuture<Done> noteLoan(long round, ArchiveRequest.Copies copies) {
+    return history.writeLoan(round, copies);
+  }
+
   ArchiveRequest.Destination destination(long round) {
     return new ArchiveRequest.Destination(
         history.files().path(), history.id(), round, loop.random().nextLong());

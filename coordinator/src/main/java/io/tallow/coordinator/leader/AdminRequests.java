@@ -5,6 +5,8 @@ import io.tallow.coordinator.balance.Balancer;
 import io.tallow.coordinator.procedures.ArchiveCalls;
 import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.procedures.CatalogLimits;
+import io.tallow.coordinator.procedures.HandOverSite;
+import io.tallow.coordinator.procedures.Restore;
 import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Catalog;
@@ -119,6 +121,10 @@ final class AdminRequests {
       membership.revokeIfDead(seal.lease());
     }
     Submission<Task> submission = Operations.submission(operation).withKey("operation:" + key);
+    if (submission.firstStep() instanceof Restore
+        && workspace.ledger().idOf("operation:" + key) == null) {
+      HandOverSite.requireNone(workspace.state());
+    }
     long id = executor.submit(submission);
     new DoomedRestores(workspace).check(id);
 
@@ -177,6 +183,7 @@ final class AdminRequests {
     CatalogLimits.checkName("token", request.name());
     Token existing = findToken(request.name());
     if (existing == null) {
+      HandOverSite.requireNone(workspace.state());
       takeTurn(request.anyTicket(), "token/" + request.name());
       CatalogLimits.checkCount("tokens", catalog.tokens().size() + 1L, CatalogLimits.TOKENS);
       String database = request.database();

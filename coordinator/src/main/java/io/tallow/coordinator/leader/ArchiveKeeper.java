@@ -216,6 +216,7 @@ final class ArchiveKeeper {
         Math.max(0, workspace.wallClockMillis() - since),
         latest.otherClaims(),
         latest.activity(),
-        isCurrent ? error : null);
+        isCurrent ? error : null,
+        archive.handOver());
   }
 }

@@ -2,6 +2,7 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.CorrectRows;
+import io.tallow.coordinator.procedures.HandOverSite;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.StatementTry;
@@ -83,6 +84,7 @@ record CorrectionRequests(Workspace workspace, LockManager locks) {
   }
 
   private long submit(Submission<Task> submission, String tenant, @Nullable Author author) {
+    HandOverSite.requireNone(workspace.state());
     Tenancies.requireNoDrop(workspace.ledger(), tenant);
     long bytes = submission.firstStep().bytes();
     if (!workspace.executor().hasRoomFor(tenant)

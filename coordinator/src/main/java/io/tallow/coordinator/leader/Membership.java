@@ -11,6 +11,7 @@ import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.health.Prober;
 import io.tallow.coordinator.health.Watchdog;
 import io.tallow.coordinator.procedures.Failover;
+import io.tallow.coordinator.procedures.HandOverSite;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -251,7 +252,8 @@ final class Membership implements Prober.Listener {
 
   private CompletableFuture<CoordinatorRequest.Lease> granted(long id) {
     long index = state.index();
-    return workspace.answer(() -> new CoordinatorRequest.Lease(id, index));
+    boolean refusesWrites = HandOverSite.refusesWrites(state);
+    return workspace.answer(() -> new CoordinatorRequest.Lease(id, index, refusesWrites));
   }
 
   /** Returns false if this life of the node is already known, with its rack. */

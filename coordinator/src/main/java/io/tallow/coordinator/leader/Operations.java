@@ -5,6 +5,7 @@ import io.tallow.coordinator.drain.Drain;
 import io.tallow.coordinator.drain.RemoveNode;
 import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.procedures.ChangeArchive;
+import io.tallow.coordinator.procedures.HandOverSite;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.procedures.Restore;
 import io.tallow.coordinator.procedures.SplitRegion;
@@ -26,6 +27,8 @@ final class Operations {
       case Operation.RemoveNode o -> RemoveNode.of(o.node());
       case Operation.StartArchive o -> ChangeArchive.of(o);
       case Operation.StopArchive _ -> ChangeArchive.stop();
+      case Operation.HandOver _ -> HandOverSite.begin();
+      case Operation.CancelHandOver o -> HandOverSite.of(o);
       case Operation.ForgetHistory o -> ChangeArchive.of(o);
       case Operation.Backup o -> Backup.of(o);
       case Operation.Restore o -> Restore.of(o);

@@ -37,7 +37,10 @@ final class OutcomeCheck {
         version.check(next.step());
         version.check(next.children());
       }
-      case Outcome.Done<Task, Change> done -> done.changes().forEach(this::check);
+      case Outcome.Done<Task, Change> done -> {
+        done.changes().forEach(this::check);
+        version.check(done.sequels());
+      }
       case Outcome.Wait<Task, Change> _,
           Outcome.Call<Task, Change> _,
           Outcome.Fail<Task, Change> _ -> {}

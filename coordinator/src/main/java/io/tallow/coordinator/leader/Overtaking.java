@@ -76,7 +76,7 @@ record Overtaking(Workspace workspace) {
       case Outcome.Next<Task, Change> next ->
           new Outcome.Next<>(keepingMarks(procedure, next.changes()), next.step(), next.children());
       case Outcome.Done<Task, Change> done ->
-          new Outcome.Done<>(keepingMarks(procedure, done.changes()), done.count());
+          new Outcome.Done<>(keepingMarks(procedure, done.changes()), done.count(), done.sequels());
       case Outcome.Wait<Task, Change> _,
           Outcome.Call<Task, Change> _,
           Outcome.Fail<Task, Change> _ ->

@@ -2,6 +2,7 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.EnsureTable;
+import io.tallow.coordinator.procedures.HandOverSite;
 import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Catalog;
@@ -133,6 +134,7 @@ final class SchemaRequests {
   }
 
   private long submit(SchemaChange change, @Nullable String key, @Nullable Author author) {
+    HandOverSite.requireNone(workspace.state());
     Submission<Task> submission = SchemaChanges.submission(change, workspace.state()).withKey(key);
     String tenant = change.database();
     if (isWithinDatabase(change)) {

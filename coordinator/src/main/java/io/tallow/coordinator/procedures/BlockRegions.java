@@ -36,7 +36,7 @@ record BlockRegions(Context context, CatalogDraft draft) {
       }
       Outcome<Task, Change> placed =
           NewRegions.prepare(context, table, ranges.get(i), nextId, context::done);
-      if (!(placed instanceof Outcome.Done<Task, Change>(List<Change> regions, _))) {
+      if (!(placed instanceof Outcome.Done<Task, Change>(List<Change> regions, _, _))) {
         return placed;
       }
       changes.addAll(regions);

@@ -54,7 +54,7 @@ public sealed interface ChangeArchive extends Task {
   static Task apartFromOriginal(Context context, Task step) {
     return step instanceof Claim claim
         ? new Claim(claim.request, ArchiveFolder.newHistory(context.random()))
-        : step;
+        : FetchAttached.apartFromOriginal(context, step);
   }
 
   /** The cluster's archive, running or not, if it is in this folder. */
@@ -153,6 +153,11 @@ public sealed interface ChangeArchive extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       ArchiveState archive = context.state().archive();
+      if (archive != null && archive.handOver() != null) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            "the cluster hands over through its archive; stop the cluster, or run tallow archive hand-over --cancel first");
+      }
       return archive == null
           ? context.done()
           : context.done(new Change.ArchiveSet(archive.stopped()));
@@ -164,6 +169,13 @@ public sealed interface ChangeArchive extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       String history = request.history();
+      if (FetchAttached.holds(context, history)) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            "this cluster still reads the archive under "
+                + history
+                + ", and gives that claim up once it has fetched everything");
+      }
       if (in(context, request.folder())
           .filter(own -> own.isRunning() && own.history().equals(history))
           .isPresent()) {
@@ -194,11 +206,14 @@ public sealed interface ChangeArchive extends Task {
 
   private static Change start(
       Context context, ArchiveState archive, Operation.StartArchive request) {
+    ArchiveState before = context.state().archive();
     return new Change.ArchiveSet(
-        archive.running(request.keepMillis(), TimeUnit.NANOSECONDS.toMillis(context.wallNanos())));
+        archive
+            .running(request.keepMillis(), TimeUnit.NANOSECONDS.toMillis(context.wallNanos()))
+            .handingOver(before == null ? null : before.handOver()));
   }
 
-  private static <R> Outcome<Task, Change> inFolder(
+  static <R> Outcome<Task, Change> inFolder(
       Context context,
       String path,
       Function<ArchiveFolder, CompletableFuture<R>> work,

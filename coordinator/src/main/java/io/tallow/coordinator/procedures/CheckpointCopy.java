@@ -18,6 +18,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.Archived;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.LogSpan;
@@ -75,7 +76,7 @@ final class CheckpointCopy {
   /** One region, and the id under which the backup files its objects. */
   private record Source(Region region, long filedUnder) {}
 
-  private record Chunk(Source source, List<ObjectName> names) {}
+  private record Chunk(Source source, List<ObjectName> names, Archived.Remote remote) {}
 
   private record File(long filedUnder, ObjectName name) {}
 
@@ -283,7 +284,8 @@ final class CheckpointCopy {
           rebuilt.toCopy().stream()
               .filter(name -> !copied.containsKey(new File(source.filedUnder(), name)))
               .gather(Gatherers.windowFixed(OBJECTS_A_REQUEST))
-              .forEach(names -> attempt.toCopy.add(new Chunk(source, names)));
+              .forEach(names ->
+                  attempt.toCopy.add(new Chunk(source, names, rebuilt.remote().only(names))));
         });
   }
 
@@ -296,7 +298,8 @@ final class CheckpointCopy {
             source.filedUnder(),
             source.region().id(),
             attempt.checkpoint.placementOf(source.region),
-            objects.names);
+            objects.names,
+            objects.remote);
     return ask(io, source, request)
         .thenAccept(largest -> {
           attempt.toCopy.remove(objects);

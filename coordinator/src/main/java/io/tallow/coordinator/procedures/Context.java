@@ -23,12 +23,14 @@ import io.tallow.model.TallowException;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Result;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import io.tallow.wire.runtime.Environment;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -106,6 +108,10 @@ public final class Context {
 
   public void takeArchivedTimeFrom(LongSupplier keeper) {
     archivedMillis = keeper;
+  }
+
+  Collection<Procedure<Task>> unfinished() {
+    return ledger.unfinished();
   }
 
   @Nullable Result resultOf(long procedureId) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
+import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.Rollup;
@@ -51,7 +52,8 @@ public sealed interface Restore extends Task {
             request.ttl(),
             request.number(),
             request.source(),
-            request.wish());
+            request.wish(),
+            request.attach());
     return submission(database, database, List.of(database), request.folder(), first);
   }
 
@@ -101,6 +103,7 @@ public sealed interface Restore extends Task {
    * @param databaseId the first of the new databases, whose ids follow each other
    * @param whole null unless it is all of a backup
    * @param point null unless the folder is an archive
+   * @param claim null unless it attaches, and so leaves older objects in the archive for now
    */
   record Job(
       long databaseId,
@@ -110,7 +113,8 @@ public sealed interface Restore extends Task {
       boolean liftsTtl,
       int firstTable,
       @Nullable Whole whole,
-      @Since(6) Archived.@Nullable Point point) {
+      @Since(6) Archived.@Nullable Point point,
+      @Since(6) @Nullable String claim) {
     String progress(int number) {
       return "table " + (number - firstTable + 1) + " of " + (tables - firstTable);
     }
@@ -119,6 +123,10 @@ public sealed interface Restore extends Task {
       return LongStream.range(databaseId, databaseId + (whole == null ? 1 : whole.databases()))
           .boxed()
           .toList();
+    }
+
+    @Nullable Attachment attachment() {
+      return claim == null ? null : new Attachment(folder, claim, databaseIds());
     }
 
     long databaseOf(BackupIndex.TableCopy copy) {
@@ -157,7 +165,8 @@ public sealed interface Restore extends Task {
     default Task rollback() {
       Whole whole = job().whole();
       int tokens = whole == null ? 0 : requireNonNullElse(whole.tokens(), 0);
-      return new Rollback(job().databaseId(), job().databaseIds().size() - 1, tokens);
+      return new Rollback(
+          job().databaseId(), job().databaseIds().size() - 1, tokens, job().attachment());
     }
   }
 
@@ -167,7 +176,8 @@ public sealed interface Restore extends Task {
       @Nullable Ttl ttl,
       int number,
       @Nullable String source,
-      @Since(6) Archived.@Nullable Wish wish)
+      @Since(6) Archived.@Nullable Wish wish,
+      @Since(6) boolean attach)
       implements Restore, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
@@ -197,7 +207,8 @@ public sealed interface Restore extends Task {
               ttl == Ttl.NONE,
               first,
               null,
-              found.point());
+              found.point(),
+              claimFor(context, attach, folder, found.point()));
       List<Change> changes = new ArrayList<>(List.of(new Change.DatabaseSet(made)));
       changes.addAll(
           new RestoredAlerts(context, header, false).of(List.of(member), made.id(), made.id() + 1));
@@ -234,7 +245,8 @@ public sealed interface Restore extends Task {
               request.ttl() == Ttl.NONE,
               0,
               new Whole(request.number(), count, tokens.size()),
-              request.point());
+              request.point(),
+              claimFor(context, request.attach(), request.folder(), request.point()));
       List<Change> changes = new ArrayList<>();
       for (BackupIndex.Member member : header.databases()) {
         Database made =
@@ -245,13 +257,27 @@ public sealed interface Restore extends Task {
       }
       changes.addAll(tokens);
       changes.addAll(
-          new RestoredAlerts(context, header, false)
+          new RestoredAlerts(context, header, request.attach())
               .of(header.databases(), firstId, firstId + changes.size()));
       return context.next(firstStep(job, request.ttl()), changes);
     }
   }
 
+  private static @Nullable String claimFor(
+      Context context, boolean attach, String folder, Archived.@Nullable Point point) {
+    if (attach && point == null) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          folder + " is no archive, so it cannot be attached; restore it without --attach");
+    }
+    return attach ? ArchiveFolder.newClaimOfReader(context.random()) : null;
+  }
+
   private static Task firstStep(Job job, @Nullable Ttl ttl) {
+    return job.claim() != null ? new Claim(job, ttl) : firstReadingStep(job, ttl);
+  }
+
+  private static Task firstReadingStep(Job job, @Nullable Ttl ttl) {
     return ttl == null
         ? new CheckTtl(job, job.firstTable())
         : new PrepareTable(job, job.firstTable());
@@ -289,6 +315,28 @@ public sealed interface Restore extends Task {
       }
     }
     return changes;
+  }
+
+  /**
+   * Claims the archive and then reads the floor, so a pruner sees the one or it the other (S28).
+   */
+  @Since(6)
+  record Claim(Job job, @Nullable Ttl ttl) implements Filling {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Archived.Point point = requireNonNull(job.point());
+      return ChangeArchive.inFolder(
+          context,
+          job.folder(),
+          folder ->
+              folder
+                  .claim(requireNonNull(job.claim()))
+                  .thenCompose(_ -> folder.floor(point.history())),
+          floor -> {
+            RestoreSource.requireKept(point, floor);
+            return context.next(firstReadingStep(job, ttl));
+          });
+    }
   }
 
   /** Stops, before anything is copied, if a TTL would take rows that the backup holds. */
@@ -491,12 +539,16 @@ public sealed interface Restore extends Task {
             .tablesOf(id)
             .forEach(table -> changes.addAll(CreateTable.show(context, table.id())));
       }
-      return context.done(changes);
+      return finish(changes, job.attachment());
     }
   }
 
   /** Removes a database, so many more after it, and the tokens after those. */
-  record Rollback(long databaseId, int more, @Since(value = 6, hint = true) int tokens)
+  record Rollback(
+      long databaseId,
+      int more,
+      @Since(value = 6, hint = true) int tokens,
+      @Since(6) @Nullable Attachment attachment)
       implements Restore, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
@@ -508,7 +560,14 @@ public sealed interface Restore extends Task {
           .forEach(id -> changes.add(new Change.TokenRemoved(id)));
       LongStream.rangeClosed(databaseId, last)
           .forEach(id -> changes.add(new Change.DatabaseRemoved(id)));
-      return context.done(changes);
+      return finish(changes, attachment);
     }
+  }
+
+  /** The claim is given up once nothing is left to fetch, which after a rollback is at once. */
+  private static Outcome<Task, Change> finish(
+      List<Change> changes, @Nullable Attachment attachment) {
+    return new Outcome.Done<>(
+        changes, 0, attachment == null ? List.of() : List.of(FetchAttached.of(attachment)));
   }
 }

@@ -25,6 +25,14 @@ record RestoreSource(BackupIndex.Header header, Archived.@Nullable Point point) 
   /** A round comes every few seconds, so a wait for it that is longer has no end in sight. */
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
+  static void requireKept(Archived.Point point, long floor) {
+    if (point.base() < floor) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          "that moment has passed the archive's keep, and is being deleted; choose a later one");
+    }
+  }
+
   record Search(Context context, String folder) {
     /** Goes on with a backup, or with a checkpoint if the folder is an archive. */
     Outcome<Task, Change> find(
@@ -108,12 +116,8 @@ record RestoreSource(BackupIndex.Header header, Archived.@Nullable Point point) 
     private RestoreSource aboveFloor(RestoreSource found) {
       ArchiveState archive = context.state().archive();
       Archived.Point point = found.point;
-      if (archive != null
-          && point != null
-          && point.base() < archive.floorOf(point.history()).round()) {
-        throw new TallowException(
-            ErrorCode.INVALID_VALUE,
-            "that moment has passed the archive's keep, and is being deleted; choose a later one");
+      if (archive != null && point != null) {
+        requireKept(point, archive.floorOf(point.history()).round());
       }
       return found;
     }

@@ -72,7 +72,10 @@ record RestoredRegions(Context context, Restore.Copy step) {
         var recover =
             context
                 .folders()
-                .copy(worker, new ArchiveRequest.RecoverRegion(folder, archived, id, placement));
+                .copy(
+                    worker,
+                    new ArchiveRequest.RecoverRegion(
+                        folder, archived, id, placement, step.job().claim() != null));
         calls.add(io ->
             recover
                 .apply(io)

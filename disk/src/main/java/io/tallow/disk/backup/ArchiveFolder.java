@@ -18,10 +18,12 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * claims/HISTORY
+ * claims/attach-RANDOM
  * histories/HISTORY/files/HUNDRED/ROUND-RANDOM
  * histories/HISTORY/chains/CHAIN/MARKER
  * histories/HISTORY/floors/ROUND
  * histories/HISTORY/drafts/ROUND-NUMBER-RANDOM
+ * histories/HISTORY/loans/ROUND-RANDOM
  * </pre>
  */
 public record ArchiveFolder(BackupFolder files) {
@@ -29,6 +31,8 @@ public record ArchiveFolder(BackupFolder files) {
   private static final String HISTORIES = "histories";
   private static final int ROUNDS_A_FOLDER = 100;
   private static final Pattern HISTORY = Pattern.compile("[0-9a-f]{12}");
+  private static final String ATTACH = "attach-";
+  private static final Pattern CLAIM = Pattern.compile("(" + ATTACH + ")?" + HISTORY);
 
   public ArchiveFolder(Loop loop, String path) {
     this(new BackupFolder(loop, path));
@@ -36,6 +40,15 @@ public record ArchiveFolder(BackupFolder files) {
 
   public static String newHistory(RandomGenerator random) {
     return HexFormat.of().toHexDigits(random.nextLong(), 12);
+  }
+
+  /** For a cluster that reads the archive in place (S29). No history has such a name. */
+  public static String newClaimOfReader(RandomGenerator random) {
+    return ATTACH + newHistory(random);
+  }
+
+  public static boolean isReaders(String claim) {
+    return claim.startsWith(ATTACH);
   }
 
   public CompletableFuture<Boolean> isArchive() {
@@ -56,7 +69,7 @@ public record ArchiveFolder(BackupFolder files) {
   }
 
   public CompletableFuture<List<String>> claims() {
-    return historiesIn(CLAIMS);
+    return namesIn(CLAIMS, CLAIM);
   }
 
   /** Gives all claims. It fails unless the history has one. */
@@ -87,13 +100,13 @@ public record ArchiveFolder(BackupFolder files) {
 
   /** Those that have any file. */
   public CompletableFuture<List<String>> histories() {
-    return historiesIn(HISTORIES);
+    return namesIn(HISTORIES, HISTORY);
   }
 
-  private CompletableFuture<List<String>> historiesIn(String folder) {
+  private CompletableFuture<List<String>> namesIn(String folder, Pattern wanted) {
     return files
         .list(folder)
-        .thenApply(names -> names.stream().filter(HISTORY.asMatchPredicate()).sorted().toList());
+        .thenApply(names -> names.stream().filter(wanted.asMatchPredicate()).sorted().toList());
   }
 
   public static String filesOf(String history) {
@@ -106,6 +119,10 @@ public record ArchiveFolder(BackupFolder files) {
 
   public static String draftsOf(String history) {
     return HISTORIES + "/" + history + "/drafts";
+  }
+
+  public static String loansOf(String history) {
+    return HISTORIES + "/" + history + "/loans";
   }
 
   public static String floorsOf(String history) {
@@ -131,6 +148,18 @@ public record ArchiveFolder(BackupFolder files) {
     return files
         .read(place.file(), place.offset(), place.length(), through)
         .thenApply(bytes -> verified(place, bytes));
+  }
+
+  /** Reads some of a place's bytes, which the caller verifies. */
+  public CompletableFuture<byte[]> read(Place place, int offset, int length) {
+    return files
+        .read(place.file(), place.offset() + offset, length, new Parcel())
+        .thenApply(bytes -> {
+          if (bytes.length != length) {
+            throw files.unusable(place.file() + " is damaged");
+          }
+          return bytes;
+        });
   }
 
   public byte[] verified(Place place, byte[] bytes) {

@@ -37,9 +37,9 @@ final class Frames {
   }
 
   /** Returns the frame if it is whole and of a known version. */
-  static byte[] checked(byte[] frame, ObjectName object, int newestVersion) {
+  static byte[] checked(byte[] frame, ObjectName object, RegionObjects folder, int newestVersion) {
     if (!FrameChecksum.isOneFrame(frame)) {
-      throw new TallowException(ErrorCode.CORRUPT, "wrong checksum in " + object);
+      throw new TallowException(ErrorCode.CORRUPT, "wrong checksum in " + folder.describe(object));
     }
     if (frame[0] < FIRST_VERSION || frame[0] > newestVersion) {
       throw new TallowException(

@@ -416,7 +416,7 @@ public final class Manifest {
   private static Manifest decodeUpToMark(
       ObjectName name, byte[] bytes, RegionObjects folder, PageCache cache) {
     ByteSource source =
-        new ByteSource(Frames.checked(bytes, name, VERSION_WITH_SECTIONS), Frames.CONTENTS);
+        new ByteSource(Frames.checked(bytes, name, folder, VERSION_WITH_SECTIONS), Frames.CONTENTS);
     List<Run> runs = new ArrayList<>();
     for (int runsLeft = source.getCount(); runsLeft > 0; runsLeft--) {
       long firstFlush = source.getLong();

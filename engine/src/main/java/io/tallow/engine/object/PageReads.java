@@ -31,7 +31,7 @@ final class PageReads {
       gathered.add(new Wanted(part, bytes));
     }
     return bytes.thenApply(
-        frame -> Frames.checked(frame, part.name(), ObjectBuilder.VERSION_WITH_SUMMARIES));
+        frame -> Frames.checked(frame, part.name(), folder, ObjectBuilder.VERSION_WITH_SUMMARIES));
   }
 
   void send() {

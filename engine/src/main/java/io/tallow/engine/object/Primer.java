@@ -55,7 +55,8 @@ public record Primer(
 
   /** Returns the length of the totals in the object's bytes, once it has checked those. */
   public int lengthOfTotalsIn(byte[] frame) {
-    if (checksumOf(Frames.checked(frame, name, Frames.FIRST_VERSION)) != checksum) {
+    if (checksumOf(Frames.checked(frame, name, RegionObjects.NONE, Frames.FIRST_VERSION))
+        != checksum) {
       throw new TallowException(ErrorCode.CORRUPT, name + " is not the manifest's primer");
     }
     return Math.toIntExact(Zstd.getFrameContentSize(frame, Frames.CONTENTS, lengthOf(frame)));

@@ -29,6 +29,19 @@ public interface RegionObjects {
     return null;
   }
 
+  /** Told of the {@link Section#REMOTE} that a region opens with, before any object is read. */
+  default void openedWith(byte[] remote) {}
+
+  /** Whether an object lies in an archive. No flush may wait for a read of it (S29). */
+  default boolean isRemote(ObjectName name) {
+    return false;
+  }
+
+  /** Names an object in an error. */
+  default String describe(ObjectName name) {
+    return name.toString();
+  }
+
   /** Whether new objects may have small pages, which only builds of cluster version 6 can read. */
   default boolean takesSmallPages() {
     return false;

@@ -32,7 +32,9 @@ public enum Section {
   SETTLED(6),
 
   /** See {@link Primer}. The engine keeps this one itself, and it needs cluster version 6. */
-  PRIMER(7);
+  PRIMER(7),
+  /** Where those objects lie that the disk nodes lack. It needs cluster version 6. */
+  REMOTE(8);
 
   final int tag;
 

@@ -55,6 +55,10 @@ public final class StoredObject {
     return name;
   }
 
+  public boolean isRemote() {
+    return folder.isRemote(name);
+  }
+
   public ObjectSummary summary() {
     return summary;
   }
@@ -178,7 +182,7 @@ public final class StoredObject {
   private CompletableFuture<byte[]> frame(int from, int to) {
     return folder
         .read(name, from, to - from)
-        .thenApply(bytes -> Frames.checked(bytes, name, Frames.FIRST_VERSION));
+        .thenApply(bytes -> Frames.checked(bytes, name, folder, Frames.FIRST_VERSION));
   }
 
   /** Caches what a scan would read, a read at a time, for as long as that is wanted. */

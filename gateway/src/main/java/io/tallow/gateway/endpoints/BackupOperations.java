@@ -10,12 +10,14 @@ import io.tallow.model.TallowException;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.version.Feature;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.ArchiveState;
 import io.tallow.wire.Archived;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Reports;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -43,37 +45,40 @@ record BackupOperations(Router router) {
     int number = count(call, "number");
     Operation.Restore.Ttl ttl = ttlOf(call);
     Archived.Wish wish = wishOf(call);
+    boolean attach = flag(call, "attach");
+
     if (wish != null && number != 0) {
       throw invalid("number is for backups, and at, before and history are for an archive");
     }
     if (database != null) {
       var restore =
-          new Operation.Restore(database, folder, ttl, number, call.parameter("from"), wish);
-      return wish == null ? completedFuture(restore) : onArchives(restore);
+          new Operation.Restore(
+              database, folder, ttl, number, call.parameter("from"), wish, attach);
+      return wish == null && !attach ? completedFuture(restore) : onArchives(restore);
     }
     if (wish != null) {
-      return restoreAll(folder, wish, ttl);
+      return restoreAll(folder, wish, ttl, attach);
     }
     return list(folder)
         .thenCompose(all ->
             number == 0 && !requireNonNullElse(all.histories(), List.of()).isEmpty()
-                ? restoreAll(folder, Archived.Wish.LATEST, ttl)
+                ? restoreAll(folder, Archived.Wish.LATEST, ttl, attach)
                 : completedFuture(
                     all.backups().reversed().stream()
                         .filter(backup -> number == 0 || backup.number() == number)
                         .findFirst()
                         .<Operation>map(backup ->
                             new Operation.RestoreAll(
-                                backup.databases(), folder, backup.number(), ttl))
+                                backup.databases(), folder, backup.number(), ttl, null, attach))
                         .orElseThrow(() -> invalid("there is no such backup in " + folder))));
   }
 
   private CompletableFuture<Operation> restoreAll(
-      String folder, Archived.Wish wish, Operation.Restore.@Nullable Ttl ttl) {
+      String folder, Archived.Wish wish, Operation.Restore.@Nullable Ttl ttl, boolean attach) {
     return requireArchives()
         .thenCompose(_ -> router.ask(new AdminRequest.FindCheckpoint(folder, wish), FOLDER_LIMIT))
-        .thenApply(
-            found -> new Operation.RestoreAll(found.databases(), folder, 0, ttl, found.point()));
+        .thenApply(found ->
+            new Operation.RestoreAll(found.databases(), folder, 0, ttl, found.point(), attach));
   }
 
   CompletableFuture<Reports.Backups> list(String folder) {
@@ -91,6 +96,19 @@ record BackupOperations(Router router) {
 
   CompletableFuture<Operation> stopArchive() {
     return onArchives(new Operation.StopArchive());
+  }
+
+  CompletableFuture<Operation> handOver(HttpCall call) {
+    if (!flag(call, "cancel")) {
+      return onArchives(new Operation.HandOver());
+    }
+    return router
+        .ask(new AdminRequest.ListNodes(true), Router.PATIENCE)
+        .thenApply(nodes ->
+            Optional.ofNullable(nodes.archive())
+                .map(Reports.Archive::handOver)
+                .map(ArchiveState.HandOver::number))
+        .thenCompose(number -> onArchives(new Operation.CancelHandOver(number.orElse(0L))));
   }
 
   CompletableFuture<Operation> forgetHistory(HttpCall call) {

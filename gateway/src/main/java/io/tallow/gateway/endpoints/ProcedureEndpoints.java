@@ -59,6 +59,7 @@ public final class ProcedureEndpoints {
             Endpoint.of("GET", "/admin/backups", this::listBackups),
             laterOperation("/admin/archive/start", backups::startArchive),
             laterOperation("/admin/archive/stop", _ -> backups.stopArchive()),
+            laterOperation("/admin/archive/hand-over", backups::handOver),
             laterOperation("/admin/archive/forget", backups::forgetHistory),
             operation("/admin/logs/force-seal", c -> new Operation.ForceSeal(c.number("lease"))),
             command(

@@ -497,7 +497,8 @@ public abstract class WriteDelivery<R> extends Steps<R> {
       }
       returnCredit();
       Throwable cause = TallowException.unwrap(failure);
-      if (cause instanceof TallowException error && !error.code().isTemporary()) {
+      if (cause instanceof TallowException error
+          && (!error.code().isTemporary() || error.code() == ErrorCode.HANDED_OVER)) {
         carried.forEach(part -> reject(part, error));
         finishIfSettled();
         return;

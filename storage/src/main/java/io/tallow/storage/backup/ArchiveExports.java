@@ -22,16 +22,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
-/** A storage node's part in a round of the archive. It reads only the disk nodes. */
+/** A storage node's part in a round of the archive. It reads no region that it serves. */
 final class ArchiveExports {
   /** The archivist asks again every few seconds, and may have missed the reply in between. */
   private static final Duration RESULT_LASTS = Duration.ofSeconds(5);
 
   private final Services services;
   private final CopyMemory memory;
+  private final CopyPace pace;
   private final Map<Destination, CompletableFuture<?>> tasks = new HashMap<>();
 
-  ArchiveExports(Services services, CopyMemory memory) {
+  ArchiveExports(Services services, CopyMemory memory, CopyPace pace) {
+    this.pace = pace;
     this.services = services;
     this.memory = memory;
   }
@@ -40,7 +42,8 @@ final class ArchiveExports {
     return once(
         request.to(),
         folder ->
-            new ArchivedObjects(services, memory, folder, request.to()).copy(request.regions()));
+            new ArchivedObjects(services, memory, pace, folder, request.to())
+                .copy(request.regions()));
   }
 
   CompletableFuture<?> copy(ArchiveLog request) {
@@ -76,7 +79,9 @@ final class ArchiveExports {
                           }));
             },
             parcel -> folder.files().write(requireNonNull(piece.get()).directory().file(), parcel))
-        .thenApply(_ -> requireNonNull(piece.get()));
+        .thenApply(_ -> requireNonNull(piece.get()))
+        // The directory comes last in its file.
+        .thenCompose(made -> pace.restAfter(made.directory().offset()).thenApply(_ -> made));
   }
 
   private CompletableFuture<List<SharedLog.Entries>> readPages(

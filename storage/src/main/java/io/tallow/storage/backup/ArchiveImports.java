@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.disk.SharedLog;
 import io.tallow.disk.backup.ArchiveFolder;
-import io.tallow.disk.backup.Parcel;
 import io.tallow.model.ObjectName;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.storage.region.CheckpointedRegion;
@@ -56,6 +55,7 @@ final class ArchiveImports {
 
   CompletableFuture<Recovered> recover(RecoverRegion request) {
     var source = new Source(request.folder(), request.source());
+    source.attaches = request.attaches();
     return BackupCopies.join(
         recoveries,
         new Recovery(request.regionId(), request.placement()),
@@ -77,6 +77,7 @@ final class ArchiveImports {
             flushed.contents().manifest(),
             flushed.contents().objects().stream()
                 .filter(name -> !flushed.made().containsKey(name))
+                .filter(name -> !request.attaches() || name.equals(flushed.contents().manifest()))
                 .toList());
     return stored.thenApply(_ -> older);
   }
@@ -87,17 +88,22 @@ final class ArchiveImports {
     for (ObjectName name : older.objects()) {
       Place place = source.placeOf(name);
       copied =
-          copied.thenCompose(_ ->
-              memory.fromFolder(
-                  request.folder(),
-                  place.length(),
-                  parcel ->
-                      place.length() > ArchiveReads.BLOCK_BYTES
-                          ? source.folder.read(place, parcel)
-                          : reads.read(source.folder, place),
-                  bytes -> put(request, name, bytes)));
+          copied.thenCompose(_ -> copy(source.folder, place, bytes -> put(request, name, bytes)));
     }
     return copied.thenApply(_ -> new Recovered(older.manifest()));
+  }
+
+  /** Reads and verifies a whole object, which takes memory until it is stored. */
+  CompletableFuture<Done> copy(
+      ArchiveFolder folder, Place place, Function<byte[], CompletableFuture<Done>> store) {
+    return memory.fromFolder(
+        folder.files().path(),
+        place.length(),
+        parcel ->
+            place.length() > ArchiveReads.BLOCK_BYTES
+                ? folder.read(place, parcel)
+                : reads.read(folder, place),
+        store);
   }
 
   private CompletableFuture<Done> put(RecoverRegion request, ObjectName name, byte[] bytes) {
@@ -150,6 +156,7 @@ final class ArchiveImports {
   /** One region where it lies in the archive. */
   private final class Source implements CheckpointedRegion.Origin {
     final ArchiveFolder folder;
+    boolean attaches;
     private final Archived.Region region;
     private final Map<ObjectName, Place> places = new HashMap<>();
     private final Set<Place> readInPart = new LinkedHashSet<>();
@@ -217,6 +224,15 @@ final class ArchiveImports {
       return place;
     }
 
+    @Override
+    public Archived.Remote leftRemote(List<ObjectName> older) {
+      return attaches
+          ? new Archived.Remote(
+              folder.files().path(),
+              older.stream().map(name -> new Archived.Item(name, placeOf(name))).toList())
+          : Archived.Remote.NONE;
+    }
+
     /** A place's checksum covers a whole object. The engine verifies the parts that it reads. */
     @Override
     public CompletableFuture<byte[]> object(ObjectName name, int offset, int length) {
@@ -228,7 +244,7 @@ final class ArchiveImports {
                 Arrays.copyOfRange(bytes, offset, length < 0 ? bytes.length : offset + length));
       }
       readInPart.add(place);
-      return folder.files().read(place.file(), place.offset() + offset, length, new Parcel());
+      return folder.read(place, offset, length);
     }
 
     /** The engine cannot name the file of a part that it has found damaged. */

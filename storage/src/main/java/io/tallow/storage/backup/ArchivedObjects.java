@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.disk.backup.ArchiveFolder;
+import io.tallow.disk.backup.BackupFolder;
 import io.tallow.disk.backup.Pack;
 import io.tallow.engine.Engine;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
+import io.tallow.storage.region.RemoteObjects;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.ArchiveRequest.Copies;
 import io.tallow.wire.ArchiveRequest.Destination;
@@ -20,12 +22,10 @@ import io.tallow.wire.Placement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -44,21 +44,25 @@ final class ArchivedObjects {
 
   private record Key(long regionId, ObjectName name) {}
 
-  private record Lacking(Key key, Placement placement) {}
+  private record Lacking(Key key, Placement placement, RemoteObjects remote) {}
 
   private record Opened(Key manifest, Engine.Listed objects) {}
 
   private final Services services;
   private final CopyMemory memory;
+  private final CopyPace pace;
   private final ArchiveFolder folder;
   private final Destination to;
   private final Map<Key, Place> places = new HashMap<>();
   private final Map<Key, String> unreadable = new HashMap<>();
-  private final Set<Lacking> lacking = new LinkedHashSet<>();
+  private final Map<Key, Lacking> lacking = new LinkedHashMap<>();
   private final List<Opened> opened = new ArrayList<>();
   private @Nullable String missing;
+  private boolean borrows;
 
-  ArchivedObjects(Services services, CopyMemory memory, ArchiveFolder folder, Destination to) {
+  ArchivedObjects(
+      Services services, CopyMemory memory, CopyPace pace, ArchiveFolder folder, Destination to) {
+    this.pace = pace;
     this.services = services;
     this.memory = memory;
     this.folder = folder;
@@ -75,14 +79,18 @@ final class ArchivedObjects {
                   some.stream().map(this::survey).toArray(CompletableFuture<?>[]::new)));
     }
     return surveyed
-        .thenCompose(_ -> packObjects(List.copyOf(lacking), MOST_FILES))
+        .thenCompose(_ -> packObjects(List.copyOf(lacking.values()), MOST_FILES))
         .thenCompose(_ -> packListings());
   }
 
   private CompletableFuture<?> survey(Wanted region) {
     CompletableFuture<?> surveyed = readEarlier(region);
     for (ObjectName name : region.manifests()) {
-      var manifest = new Lacking(new Key(region.regionId(), name), region.placement());
+      var manifest =
+          new Lacking(
+              new Key(region.regionId(), name),
+              region.placement(),
+              new RemoteObjects(services.loop()));
       surveyed =
           surveyed
               .thenCompose(_ -> read(manifest))
@@ -124,9 +132,20 @@ final class ArchivedObjects {
     var next =
         new Opened(manifest, services.engine().objectsOf(region.range(), manifest.name, bytes));
     opened.add(next);
+    Archived.Remote listed =
+        Archived.Remote.ofSection(next.objects.remote()).only(next.objects.all());
+    if (BackupFolder.plainName(listed.folder()).equals(BackupFolder.plainName(to.folder()))) {
+      listed.items().forEach(item -> borrow(new Key(region.regionId(), item.name()), item.place()));
+    }
+    RemoteObjects remote = new RemoteObjects(services.loop()).learn(listed);
     keysOf(next)
         .filter(key -> !places.containsKey(key))
-        .forEach(key -> lacking.add(new Lacking(key, region.placement())));
+        .forEach(key -> lacking.put(key, new Lacking(key, region.placement(), remote)));
+  }
+
+  /** A remote object that lies in this very archive needs no copy. */
+  private void borrow(Key key, Place place) {
+    borrows |= places.putIfAbsent(key, place) == null;
   }
 
   private static Stream<Key> keysOf(Opened opened) {
@@ -137,9 +156,11 @@ final class ArchivedObjects {
 
   private CompletableFuture<Optional<byte[]>> read(Lacking object) {
     Key key = object.key;
-    return services
-        .objects()
-        .get(object.placement, key.regionId, key.name, 0, -1)
+    CompletableFuture<byte[]> bytes =
+        object.remote.has(key.name)
+            ? object.remote.read(key.name, 0, -1)
+            : services.objects().get(object.placement, key.regionId, key.name, 0, -1);
+    return bytes
         .thenApply(Optional::of)
         .exceptionally(failure -> {
           unreadable.put(key, String.valueOf(TallowException.of(failure).getMessage()));
@@ -184,6 +205,8 @@ final class ArchivedObjects {
                 tries.getLast().added.isEmpty()
                     ? completedFuture(Done.DONE)
                     : folder.files().write(tries.getLast().file, parcel))
+        .thenCompose(_ ->
+            pace.restAfter(tries.getLast().added.values().stream().mapToLong(Place::length).sum()))
         .thenCompose(_ -> {
           places.putAll(tries.getLast().added);
           return packObjects(objects.subList(tries.getLast().taken, objects.size()), filesLeft - 1);
@@ -216,7 +239,7 @@ final class ArchivedObjects {
               .flatMap(ArchivedObjects::keysOf);
       partial.add(list(manifest, ofAllItsManifests.distinct(), pack));
     });
-    var copies = new Copies(whole, partial, missing);
+    var copies = new Copies(whole, partial, missing, borrows);
     return opened.isEmpty()
         ? completedFuture(copies)
         : folder.files().write(pack.file(), pack.toBytes()).thenApply(_ -> copies);

@@ -9,7 +9,9 @@ import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.storage.config.HeapShare;
 import io.tallow.storage.region.Region;
+import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
+import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
@@ -46,6 +48,7 @@ public final class BackupCopies {
   private final CheckpointExports checkpoints;
   private final ArchiveExports toArchive;
   private final ArchiveImports fromArchive;
+  private final RemoteFetcher fetcher;
   private final Map<Region, Checked> checked = new WeakHashMap<>();
   private final Map<Export, CompletableFuture<RegionRequest.Exported>> exports = new HashMap<>();
   private final Map<RegionRequest.Import, CompletableFuture<Done>> imports = new HashMap<>();
@@ -54,7 +57,7 @@ public final class BackupCopies {
 
   private final Map<Search, CompletableFuture<Boolean>> rowSearches = new HashMap<>();
 
-  public BackupCopies(Services services) {
+  public BackupCopies(Services services, Regions regions, Housekeeper housekeeper) {
     this.services = services;
     memory =
         new CopyMemory(
@@ -63,8 +66,10 @@ public final class BackupCopies {
             services.engine()::displaceCaches);
     var turns = new RebuildTurns(services);
     checkpoints = new CheckpointExports(services, memory, turns);
-    toArchive = new ArchiveExports(services, memory);
+    var pace = new CopyPace(services.loop(), services.background());
+    toArchive = new ArchiveExports(services, memory, pace);
     fromArchive = new ArchiveImports(services, memory, turns);
+    fetcher = new RemoteFetcher(services, regions, housekeeper, fromArchive, pace);
   }
 
   public CompletableFuture<?> handle(ArchiveRequest<?> request) {
@@ -74,6 +79,9 @@ public final class BackupCopies {
       case ArchiveRequest.RecoverRegion recover -> fromArchive.recover(recover);
       case ArchiveRequest.FindOldestArchived find -> fromArchive.findOldest(find);
       case ArchiveRequest.SearchArchived search -> fromArchive.search(search);
+      case ArchiveRequest.ReportUnfetched report ->
+          CompletableFuture.completedFuture(fetcher.report(Set.copyOf(report.databaseIds())));
+      case ArchiveRequest.ReadUnfetched read -> fetcher.read(read.manifests());
     };
   }
 

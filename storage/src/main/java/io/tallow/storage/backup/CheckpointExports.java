@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.disk.backup.BackupFolder;
 import io.tallow.model.ObjectName;
 import io.tallow.storage.region.CheckpointedRegion;
+import io.tallow.storage.region.RemoteObjects;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
@@ -73,7 +74,8 @@ final class CheckpointExports {
     var largest =
         new Largest(
             flushed.made().values().stream().mapToInt(bytes -> bytes.length).max().orElse(0));
-    return stored.thenApply(_ -> new RegionRequest.Rebuilt(flushed.contents(), older, largest));
+    return stored.thenApply(
+        _ -> new RegionRequest.Rebuilt(flushed.contents(), older, largest, flushed.wereRemote()));
   }
 
   CompletableFuture<Largest> export(RegionRequest.ExportObjects request) {
@@ -102,10 +104,7 @@ final class CheckpointExports {
         .toFolder(
             folder.path(),
             () ->
-                CheckpointedRegion.lost(
-                        services
-                            .objects()
-                            .get(request.placement(), request.regionId(), name, 0, -1))
+                read(request, name)
                     .thenApply(bytes -> {
                       size[0] = bytes.length;
                       return bytes;
@@ -116,6 +115,14 @@ final class CheckpointExports {
                     .thenCompose(
                         held -> held ? completedFuture(Done.DONE) : folder.write(file, parcel)))
         .thenApply(_ -> size[0]);
+  }
+
+  private CompletableFuture<byte[]> read(RegionRequest.ExportObjects request, ObjectName name) {
+    RemoteObjects remote = new RemoteObjects(services.loop()).learn(request.remote());
+    return remote.has(name)
+        ? remote.read(name, 0, -1)
+        : CheckpointedRegion.lost(
+            services.objects().get(request.placement(), request.regionId(), name, 0, -1));
   }
 
   /** Stops the work for a backup that has ended. Small regions share one look at the folder. */

@@ -5,10 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.disk.SharedLog;
 import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.RegionObjects;
+import io.tallow.engine.object.Section;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.wire.Archived;
 import io.tallow.wire.Done;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionCheckpoint;
@@ -39,8 +41,14 @@ public final class CheckpointedRegion implements RegionObjects {
    */
   private static final long LEAST_SEQUENCE = 1L << 58;
 
-  /** A manifest with all of the region's rows, and those of its objects that no disk node has. */
-  public record Flushed(RegionRequest.Exported contents, Map<ObjectName, byte[]> made) {}
+  /**
+   * A manifest with all of the region's rows.
+   *
+   * @param made those of its objects that are new
+   * @param wereRemote those that the checkpoint's manifest gave as remote
+   */
+  public record Flushed(
+      RegionRequest.Exported contents, Map<ObjectName, byte[]> made, Archived.Remote wereRemote) {}
 
   /** Where a checkpoint's objects and log records are read. Its futures complete on the loop. */
   public interface Origin {
@@ -49,15 +57,30 @@ public final class CheckpointedRegion implements RegionObjects {
     /** The first records in what is left of the checkpoint's log with this number. */
     CompletableFuture<SharedLog.Page> records(int log, LogSpan left);
 
+    default void openedWith(Archived.Remote remote) {}
+
+    /** Which of these objects the new manifest gives as remote. */
+    default Archived.Remote leftRemote(List<ObjectName> older) {
+      return Archived.Remote.NONE;
+    }
+
     /** Told of each stamp that decides whether a record counts. */
     default void met(long stamp) {}
   }
 
-  private record OnDisks(Services services, RegionCheckpoint source) implements Origin {
+  private record OnDisks(Services services, RegionCheckpoint source, RemoteObjects remote)
+      implements Origin {
+    @Override
+    public void openedWith(Archived.Remote places) {
+      remote.learn(places);
+    }
+
     @Override
     public CompletableFuture<byte[]> object(ObjectName name, int offset, int length) {
-      return lost(
-          services.objects().get(source.placement(), source.regionId(), name, offset, length));
+      return remote.has(name)
+          ? remote.read(name, offset, length)
+          : lost(
+              services.objects().get(source.placement(), source.regionId(), name, offset, length));
     }
 
     @Override
@@ -80,6 +103,7 @@ public final class CheckpointedRegion implements RegionObjects {
   private long nextSequence;
   private @Nullable ObjectName manifest;
   private boolean isDirty;
+  private volatile Archived.Remote wereRemote = Archived.Remote.NONE;
 
   private CheckpointedRegion(Services services, RegionCheckpoint source, Origin origin) {
     this.origin = origin;
@@ -92,7 +116,8 @@ public final class CheckpointedRegion implements RegionObjects {
 
   /** Completes on the loop. It fails as {@link #lost} says if the disk nodes lack something. */
   public static CompletableFuture<Flushed> rebuild(Services services, RegionCheckpoint source) {
-    return rebuild(services, source, new OnDisks(services, source));
+    return rebuild(
+        services, source, new OnDisks(services, source, new RemoteObjects(services.loop())));
   }
 
   public static CompletableFuture<Flushed> rebuild(
@@ -126,11 +151,25 @@ public final class CheckpointedRegion implements RegionObjects {
         .thenCompose(_ -> services.loop().adopt(store.listsLostObjects()))
         .thenCompose(
             listsLost -> run(listsLost ? store.relist(withoutTtl, source.nowNanos()) : null))
+        .thenCompose(_ -> recordRemote(store))
         .thenApply(_ -> {
           List<ObjectName> objects = store.liveObjects().stream().distinct().toList();
           made.keySet().retainAll(objects);
-          return new Flushed(new RegionRequest.Exported(manifest, objects), made);
+          return new Flushed(
+              new RegionRequest.Exported(manifest, objects), made, wereRemote.only(objects));
         });
+  }
+
+  private CompletableFuture<Done> recordRemote(RegionStore store) {
+    List<ObjectName> older =
+        store.newestObjectsFirst().stream().filter(name -> !made.containsKey(name)).toList();
+    byte[] section = origin.leftRemote(older).toSection();
+    if (Arrays.equals(section, store.section(Section.REMOTE))) {
+      return completedFuture(Done.DONE);
+    }
+    RegionStore.Rewrite revision = store.revise();
+    revision.put(Section.REMOTE, section);
+    return run(revision);
   }
 
   private CompletableFuture<Done> settle(RegionStore store) {
@@ -228,6 +267,12 @@ public final class CheckpointedRegion implements RegionObjects {
                   : origin.object(name, offset, length);
             },
             services.loop());
+  }
+
+  @Override
+  public void openedWith(byte[] section) {
+    wereRemote = Archived.Remote.ofSection(section);
+    origin.openedWith(wereRemote);
   }
 
   @Override

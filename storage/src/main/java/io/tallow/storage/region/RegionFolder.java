@@ -6,6 +6,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.Feature;
+import io.tallow.wire.Archived;
 import io.tallow.wire.Placement;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class RegionFolder implements RegionObjects {
   private final long regionId;
   private final long epoch;
   private final Map<ObjectPart, byte[]> inherited;
+  private final RemoteObjects remote;
   private Placement placement;
   private Placement rewritePlacement;
   private boolean rewriteFreesRoom;
@@ -45,6 +47,7 @@ public final class RegionFolder implements RegionObjects {
   public RegionFolder(Services services, long regionId, long epoch, Placement placement) {
     this.services = services;
     inherited = services.inheritances().partsOf(regionId);
+    remote = new RemoteObjects(services.loop());
     this.regionId = regionId;
     this.epoch = epoch;
     this.placement = placement;
@@ -56,6 +59,14 @@ public final class RegionFolder implements RegionObjects {
       placement = newer;
       abortOutdatedPuts();
     }
+  }
+
+  public Placement placement() {
+    return placement;
+  }
+
+  public RemoteObjects remote() {
+    return remote;
   }
 
   public long writtenBytes() {
@@ -106,6 +117,7 @@ public final class RegionFolder implements RegionObjects {
 
   /** Deletes what neither a manifest nor a running scan may need. */
   public void collectGarbage(List<ObjectName> inUse) {
+    remote.retain(inUse);
     List<ObjectName> live = Stream.concat(inUse.stream(), inDoubt.stream()).toList();
     if (garbageBound == null || live.equals(retained)) {
       return;
@@ -126,7 +138,25 @@ public final class RegionFolder implements RegionObjects {
     byte[] held = held(new ObjectPart(name, offset, length));
     return held != null
         ? CompletableFuture.completedFuture(held)
-        : onLoop(() -> services.objects().get(placement, regionId, name, offset, length));
+        : onLoop(() ->
+            remote.has(name)
+                ? remote.read(name, offset, length)
+                : services.objects().get(placement, regionId, name, offset, length));
+  }
+
+  @Override
+  public void openedWith(byte[] section) {
+    remote.learn(Archived.Remote.ofSection(section));
+  }
+
+  @Override
+  public boolean isRemote(ObjectName name) {
+    return remote.has(name);
+  }
+
+  @Override
+  public String describe(ObjectName name) {
+    return remote.describe(name);
   }
 
   @Override

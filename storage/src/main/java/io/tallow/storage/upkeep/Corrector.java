@@ -8,6 +8,7 @@ import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.Section;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
+import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Vector;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongUnaryOperator;
@@ -131,10 +133,15 @@ public final class Corrector {
     if (region.state() != RegionState.SERVING || !region.store().hasTooManyMasks()) {
       return completedFuture(Done.DONE);
     }
+    // None is due while the masked objects are remote.
+    ObjectName before = region.folder().manifest();
     return housekeeper
         .rewriterOf(region)
         .compactUnlessHeld()
-        .thenCompose(committed -> committed ? shedMasks(region) : completedFuture(Done.DONE));
+        .thenCompose(committed ->
+            committed && !Objects.equals(before, region.folder().manifest())
+                ? shedMasks(region)
+                : completedFuture(Done.DONE));
   }
 
   private Work workOn(Region region, long id) {

@@ -2,6 +2,7 @@ package io.tallow.storage.upkeep;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.engine.RegionStore;
 import io.tallow.model.version.Feature;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a lease's background work. None of it looks at a region that has nothing due. */
 public final class Housekeeper {
@@ -89,6 +91,14 @@ public final class Housekeeper {
       }
     }
     return all.thenApply(done -> done ? Outcome.DONE : Outcome.BUSY);
+  }
+
+  /** Starts a rewrite in the region's turn. Gives false if one began and was not committed. */
+  public CompletableFuture<Boolean> rewrite(
+      Region region, Supplier<RegionStore.@Nullable Rewrite> start) {
+    return region.state() == RegionState.CLOSED
+        ? completedFuture(false)
+        : rewriterOf(region).runInTurn(start);
   }
 
   public Rewriter rewriterOf(Region region) {

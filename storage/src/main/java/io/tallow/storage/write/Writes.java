@@ -15,6 +15,7 @@ import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
 import io.tallow.storage.region.VersionCheck;
 import io.tallow.storage.upkeep.Housekeeper;
+import io.tallow.wire.ArchiveState;
 import io.tallow.wire.ChangeId;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Batch;
@@ -46,6 +47,7 @@ public final class Writes {
 
   private final Services services;
   private final ChangeLog log;
+  private final WriteGate gate;
   private final Regions regions;
   private final VersionCheck versions;
   private final Housekeeper housekeeper;
@@ -59,6 +61,7 @@ public final class Writes {
   public Writes(
       Services services,
       ChangeLog log,
+      WriteGate gate,
       Regions regions,
       VersionCheck versions,
       Housekeeper housekeeper) {
@@ -73,6 +76,7 @@ public final class Writes {
             ErrorCode.OVERLOADED);
     this.bootId = services.config().identity().bootId();
     this.log = log;
+    this.gate = gate;
     this.regions = regions;
     this.versions = versions;
     this.housekeeper = housekeeper;
@@ -196,6 +200,10 @@ public final class Writes {
       long now = loop.nanoTime();
       if (isUnwanted(now)) {
         refuse(Outcome.NOT_SERVING);
+        return;
+      }
+      if (gate.refuses()) {
+        fail(ArchiveState.handedOver());
         return;
       }
       if (startsToAwaitPauses() || startsToCheckRows()) {

@@ -14,6 +14,8 @@ public enum Background {
 
   HEIR(2, 8, 0.02, Duration.ofSeconds(5)),
   REPAIR(2, 8, 0.02, Duration.ofSeconds(10)),
+  /** Copies to and from an archive. Its floor keeps the rounds in time on a full host. */
+  ARCHIVE(2, 2, 0.25, Duration.ofSeconds(1)),
   WARMING(1, 8, 0.02, Duration.ofSeconds(5)),
 
   /** Compactions that give the room of expired rows back, for which an operator may be waiting. */

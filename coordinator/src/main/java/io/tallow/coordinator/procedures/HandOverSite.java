@@ -1,0 +1,233 @@
+package io.tallow.coordinator.procedures;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.version.Since;
+import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Submission;
+import io.tallow.wire.Address;
+import io.tallow.wire.ArchiveState;
+import io.tallow.wire.ArchiveState.HandOver;
+import io.tallow.wire.ArchiveState.Phase;
+import io.tallow.wire.Archived;
+import io.tallow.wire.Done;
+import io.tallow.wire.Operation;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.runtime.Environment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops the cluster's statements and writes, and waits until the archive has all earlier ones
+ * (S30). Statements stop first, since a block that has committed must still store its rows.
+ *
+ * <p>It takes no lock, so that nothing can keep a cancellation waiting. Each step checks instead
+ * that its hand-over is still the present one.
+ */
+public sealed interface HandOverSite extends Task {
+  Duration CALL_LIMIT = Duration.ofSeconds(2);
+
+  static Submission<Task> begin() {
+    return Submission.system("hand_over", "the cluster", List.of(), new Begin());
+  }
+
+  static Submission<Task> of(Operation.CancelHandOver request) {
+    return Submission.system(
+        "cancel_hand_over", "the cluster", List.of(), new Cancel(request.number()));
+  }
+
+  /** Call it before anything that the next site would have to know of is begun for a client. */
+  static void requireNone(ClusterState state) {
+    if (present(state) != null) {
+      throw ArchiveState.handedOver();
+    }
+  }
+
+  static boolean refusesWrites(ClusterState state) {
+    ArchiveState archive = state.archive();
+    return archive != null && archive.refusesWrites();
+  }
+
+  private static @Nullable HandOver present(ClusterState state) {
+    ArchiveState archive = state.archive();
+    return archive == null ? null : archive.handOver();
+  }
+
+  private static Change set(Context context, @Nullable HandOver handOver) {
+    return new Change.ArchiveSet(requireNonNull(context.state().archive()).handingOver(handOver));
+  }
+
+  /** A lease that is granted from now on learns the same with its grant. */
+  private static Outcome<Task, Change> tellLeases(
+      Context context, Supplier<Outcome<Task, Change>> then) {
+    ClusterState state = context.state();
+    List<Function<Environment, CompletableFuture<Done>>> calls = new ArrayList<>();
+    for (Lease lease : state.leases().all()) {
+      if (lease.isLive()) {
+        Address owner = state.addressOf(lease.id());
+        var orders = new StorageRequest.GateWrites(lease.id(), state.index(), refusesWrites(state));
+        calls.add(io -> io.network().call(owner, orders, CALL_LIMIT));
+      } else if (lease.phase() == Lease.Phase.REVOKED && refusesWrites(state)) {
+        return context.waitForNodes("the log of " + lease.node().name() + " to be sealed");
+      }
+    }
+    return context.callAll("the storage nodes", calls, _ -> then.get());
+  }
+
+  /** A second one joins the first. */
+  @Since(6)
+  record Begin() implements HandOverSite, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      ArchiveState archive = context.state().archive();
+      if (archive == null || !archive.isRunning()) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            "a hand-over goes through the archive; run tallow archive start first");
+      }
+      HandOver begun = archive.handOver();
+      if (begun != null) {
+        return context.next(new AwaitStatements(begun.number()));
+      }
+      if (archive.head() == null && archive.origin() == null) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            "writes would stop for as long as the archive's first round takes; wait until"
+                + " tallow cluster status shows one");
+      }
+      var own = new HandOver(context.state().index(), Phase.REFUSES_STATEMENTS);
+      return context.next(new AwaitStatements(own.number()), set(context, own));
+    }
+  }
+
+  /** A step of a hand-over that is under way. */
+  sealed interface Closing extends HandOverSite, Reversible {
+    long number();
+
+    @Override
+    default Task rollback() {
+      return new GiveUp(number());
+    }
+
+    default HandOver own(Context context) {
+      HandOver present = present(context.state());
+      if (present == null || present.number() != number()) {
+        throw new TallowException(ErrorCode.CANCELLED, "the hand-over was cancelled");
+      }
+      return present;
+    }
+  }
+
+  @Since(6)
+  record AwaitStatements(long number) implements Closing {
+    private static final Set<String> CHANGING_NO_TABLE =
+        Set.of("backup", "start_archive", "forget_history");
+
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      if (own(context).phase() != Phase.REFUSES_STATEMENTS) {
+        return context.next(new StopWrites(number));
+      }
+      return context.unfinished().stream()
+          .filter(each -> each.tenant() != null && !CHANGING_NO_TABLE.contains(each.type()))
+          .findFirst()
+          .map(each -> context.waitForNodes("procedure " + each.id() + " to end"))
+          .orElseGet(() ->
+              context.next(
+                  new StopWrites(number),
+                  set(context, new HandOver(number, Phase.REFUSES_WRITES_TOO))));
+    }
+  }
+
+  @Since(6)
+  record StopWrites(long number) implements Closing {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      var _ = own(context);
+      return tellLeases(
+          context, () -> context.next(new AwaitRound(number, context.state().index())));
+    }
+  }
+
+  /** Every acknowledged write has a stamp of at most {@code index}. */
+  @Since(6)
+  record AwaitRound(long number, long index) implements Closing {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      var _ = own(context);
+      ArchiveState archive = requireNonNull(context.state().archive());
+      ArchiveState.Head head = archive.head();
+      if (head == null || head.stamp() <= index) {
+        return awaitRound(context);
+      }
+      // A round counts only with its marker, so this looks as the next site will.
+      var latest = new Archived.Wish(archive.history(), null, 0);
+      return context.call(
+          "the archive's last round",
+          _ ->
+              new ArchiveCalls(context)
+                  .find(archive.folder(), latest)
+                  .exceptionally(failure -> {
+                    throw new TallowException(
+                        ErrorCode.UNAVAILABLE,
+                        String.valueOf(TallowException.of(failure).getMessage()));
+                  }),
+          point -> {
+            var _ = own(context);
+            return point.stamp() > index
+                ? context.done(set(context, new HandOver(number, Phase.COMPLETE)))
+                : awaitRound(context);
+          });
+    }
+
+    private static Outcome<Task, Change> awaitRound(Context context) {
+      return context.waitForNodes("the archive's last round");
+    }
+  }
+
+  /** It leaves a hand-over that another procedure has completed, whose client relies on it. */
+  @Since(6)
+  record GiveUp(long number) implements HandOverSite, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      HandOver present = present(context.state());
+      return present != null && present.number() == number && present.phase() != Phase.COMPLETE
+          ? context.next(new Reopen(), set(context, null))
+          : context.done();
+    }
+  }
+
+  @Since(6)
+  record Cancel(long number) implements HandOverSite, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      HandOver present = present(context.state());
+      if (present == null) {
+        return context.next(new Reopen());
+      }
+      if (present.number() != number) {
+        throw new TallowException(ErrorCode.CONFLICT, "another hand-over has begun meanwhile");
+      }
+      return context.next(new Reopen(), set(context, null));
+    }
+  }
+
+  @Since(6)
+  record Reopen() implements HandOverSite, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return tellLeases(context, context::done);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.tallow.storage.region;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.disk.backup.ArchiveFolder;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Archived;
+import io.tallow.wire.runtime.Loop;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Reads those of a region's objects that lie in an archive, and not on the disk nodes (S29). The
+ * manifest says which they are. A place stays known while a scan may still read its object, even if
+ * the manifest has dropped it.
+ */
+public final class RemoteObjects {
+  private final Loop loop;
+  private final Map<ObjectName, Archived.Place> places = new ConcurrentHashMap<>(0);
+  private volatile String folder = "";
+
+  public RemoteObjects(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Any thread may call it. */
+  public RemoteObjects learn(Archived.Remote remote) {
+    if (!remote.items().isEmpty()) {
+      folder = remote.folder();
+      remote.items().forEach(item -> places.put(item.name(), item.place()));
+    }
+    return this;
+  }
+
+  /** Call it once a committed manifest says that the disk nodes have these. */
+  public void fetched(Collection<ObjectName> names) {
+    names.forEach(places::remove);
+  }
+
+  public void retain(List<ObjectName> live) {
+    if (!places.isEmpty()) {
+      places.keySet().retainAll(new HashSet<>(live));
+    }
+  }
+
+  /** Any thread may call it. */
+  public boolean has(ObjectName name) {
+    return places.containsKey(name);
+  }
+
+  public long bytes() {
+    return places.values().stream().mapToLong(Archived.Place::length).sum();
+  }
+
+  /** Any thread may call it. */
+  String describe(ObjectName name) {
+    Archived.Place place = places.get(name);
+    return place == null ? name.toString() : place.file() + " of the archive " + folder;
+  }
+
+  /** A length of -1 reads to the end. Only a whole object is verified here. */
+  public CompletableFuture<byte[]> read(ObjectName name, int offset, int length) {
+    Archived.Place place = requireNonNull(places.get(name));
+    var archive = new ArchiveFolder(loop, folder);
+    CompletableFuture<byte[]> read =
+        offset == 0 && length < 0
+            ? archive.read(place)
+            : archive.read(place, offset, length < 0 ? place.length() - offset : length);
+    return read.exceptionally(failure -> {
+      TallowException error = TallowException.of(failure);
+      // The request is not at fault, and a collector that heard so would throw its rows away.
+      throw error.code().isTemporary()
+          ? error
+          : new TallowException(ErrorCode.CORRUPT, String.valueOf(error.getMessage()));
+    });
+  }
+}

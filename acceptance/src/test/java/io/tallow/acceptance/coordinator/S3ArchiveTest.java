@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallow.acceptance.Relay;
 import io.tallow.bench.load.SingleServer;
 import io.tallow.client.Pause;
+import io.tallow.client.Reply;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -83,6 +84,36 @@ class S3ArchiveTest {
       tallow(second, "archive", "stop");
       assertThat(second.client().execute(null, "SELECT * FROM system.archive").size()).isZero();
       assertThat(tallow(second, "backups", PLACE)).containsPattern(claim + ".* (false|f) ");
+    }
+  }
+
+  @Test
+  void aSiteHandsOverAndTheNextServesFromTheBucket() throws Exception {
+    try (var minio = new Minio(folder);
+        var link = new Relay(URI.create(minio.endpoint));
+        var first = minio.start("first", minio.endpoint, SECRET);
+        var second = minio.start("second", link.url(), SECRET)) {
+      first.client().execute(null, "CREATE DATABASE north");
+      write(first, 1);
+      first.client().post("/admin/flush?db=north", new byte[0]).orThrow();
+      tallow(first, "archive", "start", PLACE);
+      Pause.until("a round", LIMIT, () -> isTrue(first, "recoverable_to IS NOT NULL"));
+      write(first, 2);
+      tallow(first, "archive", "hand-over");
+      Reply refusal = first.client().write("north", "t,farm=a n=9i 9");
+      assertThat(refusal.status()).isEqualTo(503);
+      assertThat(refusal.text()).contains("hand-over --cancel");
+
+      tallow(second, "restore", "--all", "--attach", PLACE);
+      write(second, 3);
+      assertThat(sum(second, "north")).isEqualTo(6);
+      Pause.until(
+          "the fetches", LIMIT, () -> !tallow(second, "backups", PLACE).contains("attach-"));
+      link.cut();
+      assertThat(sum(second, "north")).isEqualTo(6);
+
+      tallow(first, "archive", "hand-over", "--cancel");
+      write(first, 9);
     }
   }
 

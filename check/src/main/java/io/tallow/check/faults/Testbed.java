@@ -140,11 +140,23 @@ public final class Testbed implements AutoCloseable {
   public List<Node> startASecondSite() throws IOException {
     List<Node> site = new ArrayList<>();
     nodes.forEach(node -> site.add(new Node(node.name(), node.role(), node.host(), nextSlot++)));
+    launchSite(site, "second-site-");
+    return site;
+  }
+
+  /** Destroys the second site, and starts an empty cluster at its addresses. */
+  public void replaceWithAThirdSite(List<Node> site) throws IOException {
+    for (Node node : site) {
+      destroy(node);
+    }
+    launchSite(site, "third-site-");
+  }
+
+  private void launchSite(List<Node> site, String prefix) throws IOException {
     List<Node> group = site.stream().filter(node -> node.role() == Role.COORDINATOR).toList();
     for (Node node : site) {
-      launch(node, "second-site-" + node.name(), group);
+      launch(node, prefix + node.name(), group);
     }
-    return site;
   }
 
   /**

@@ -13,29 +13,37 @@ import io.tallow.check.promises.load.Admin;
 import io.tallow.check.promises.load.Gateways;
 import io.tallow.check.promises.load.LoadProfile;
 import io.tallow.check.scenario.Trial.Assessment;
+import io.tallow.client.Parallel;
 import io.tallow.client.Pause;
 import io.tallow.client.Rows;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 
 /**
- * The drill for the loss of a site (S27). What a second cluster restores from the archive must pass
- * as the answer to a query from the moment that the archive last reported.
+ * The drill for the loss of a site (S27 to S30). What a second cluster attaches must pass as the
+ * answer to a query from the moment that the archive last reported. It then hands over to a third.
  */
 @Command(
     name = "lost-site",
     description =
-        "Archives under load while a host fails, loses the site, and restores at a second.")
+        "Archives under load while a host fails, loses the site, attaches at a second, and hands that over.")
 final class LostSite extends Scenario {
   private static final int MOST_LAG_SECONDS = 30;
 
   /** A write that was sent this long after a moment is in no checkpoint of it. */
   private static final long BLUR = 3 * RunClock.SECOND;
 
+  private static final String COUNTER = "counter";
   private static final String PROGRESS =
       "SELECT lag::bigint, coalesce((extract(epoch FROM recoverable_to) * 1000)::bigint, 0) FROM system.archive";
 
@@ -73,10 +81,9 @@ final class LostSite extends Scenario {
                 .map(node -> new TallowClient(testbed.statusUrl(node)))
                 .toList());
     var admin = new Admin(gateways);
-    Pause.until(
-        "the second site", Run.RECOVERY_LIMIT, () -> admin.nodesUp().size() == second.size());
+    awaitNodes(admin, second);
     long began = RunClock.now();
-    admin.order("restore?all=true&ttl=keep&" + folder);
+    admin.order("restore?all=true&attach=true&ttl=keep&" + folder);
     double seconds = RunClock.seconds(RunClock.now() - began);
     String database = run.workload().database();
     run.workload().readCopy(gateways, database, archived, lost);
@@ -84,6 +91,27 @@ final class LostSite extends Scenario {
         "restore?db=earlier&ttl=keep&from=%s&at=%s&%s"
             .formatted(database, RunClock.instant(moment), folder));
     run.workload().readCopy(gateways, "earlier", moment - 1000, moment + BLUR);
+
+    admin.order("archive/start?" + folder);
+    Pause.until(
+        "the second site's first round",
+        Run.RECOVERY_LIMIT,
+        () -> gateways.execute(null, PROGRESS).integer(0, 1) != 0);
+    String history = admin.texts("SELECT history FROM system.archive").getFirst();
+    Set<Long> acknowledged = handOverAmidWrites(gateways, admin);
+    testbed.replaceWithAThirdSite(second);
+    awaitNodes(admin, second);
+    admin.order("restore?all=true&attach=true&ttl=keep&history=%s&%s".formatted(history, folder));
+    run.workload().readCopy(gateways, database, archived, lost);
+    Pause.until(
+        "the fetches",
+        Run.RECOVERY_LIMIT,
+        () -> admin.procedures("type = 'attach' AND status = 'running'").isEmpty());
+    run.workload().readCopy(gateways, database, archived, lost);
+    Set<Long> missing = new HashSet<>(acknowledged);
+    Rows counted = gateways.execute(COUNTER, "SELECT n FROM counted");
+    IntStream.range(0, counted.size()).forEach(row -> missing.remove(counted.integer(row, 0)));
+    run.expect(missing.isEmpty(), "the hand-over lost the writes " + missing);
     for (Node node : second) {
       testbed.destroy(node);
     }
@@ -93,8 +121,37 @@ final class LostSite extends Scenario {
     run.awaitHealth();
     run.expect(watch.mostLag <= MOST_LAG_SECONDS, "the archive was " + watch.mostLag + " s behind");
     return (_, _) ->
-        "the archive was at most %d s behind, and the second site restored it in %.1f s"
-            .formatted(watch.mostLag, seconds);
+        "the archive was at most %d s behind, the second site served after %.1f s, and its hand-over followed %d writes"
+            .formatted(watch.mostLag, seconds, acknowledged.size());
+  }
+
+  private static void awaitNodes(Admin admin, List<Node> site) throws IOException {
+    Pause.until("a new site", Run.RECOVERY_LIMIT, () -> admin.nodesUp().size() == site.size());
+  }
+
+  /** Writes numbers from before the hand-over until after its end. Gives the acknowledged ones. */
+  private static Set<Long> handOverAmidWrites(Gateways gateways, Admin admin) throws IOException {
+    gateways.execute(null, "CREATE DATABASE " + COUNTER);
+    LongFunction<Gateways.Attempt> write =
+        n -> client -> client.write(COUNTER, "counted,k=k%d n=%di %d".formatted(n % 16, n, n));
+    gateways.untilDecided(write.apply(0)).orThrow();
+    Set<Long> acknowledged = new HashSet<>(Set.of(0L));
+    Future<Boolean> handOver =
+        Parallel.start(() -> {
+          Pause.sleep(Duration.ofSeconds(1));
+          admin.order("archive/hand-over?cancel=false");
+          return true;
+        });
+    long n = 0;
+    for (int afterwards = 0; afterwards < 20; afterwards += handOver.isDone() ? 1 : 0) {
+      if (gateways.once(gateways.next(), write.apply(++n)).call().succeeded()) {
+        acknowledged.add(n);
+      } else {
+        Pause.sleep(Duration.ofMillis(20));
+      }
+    }
+    Parallel.join(handOver);
+    return acknowledged;
   }
 
   /** The leader gives the work to its first follower. */

@@ -436,7 +436,8 @@ final class ArchiveTest extends SqlStage {
     assertThat(site.tryRestore("a", DATABASE, new Wish(null, null, delete), Ttl.NONE))
         .contains("--history", archive.history());
     site.restore("a", DATABASE, new Wish(archive.history(), null, delete), Ttl.NONE);
-    var restore = new Operation.Restore("b", "" + archive.folder(), Ttl.NONE, 0, DATABASE, moment);
+    var restore =
+        new Operation.Restore("b", "" + archive.folder(), Ttl.NONE, 0, DATABASE, moment, false);
     String[] subject = site.stage().run(restore).subject().split(", at |, and |\\)", -1);
     assertThat(subject[0]).endsWith("history " + archive.history());
     assertThat(Instant.parse(subject[1]).toEpochMilli() - moment.atMillis()).isBetween(0L, 1100L);

@@ -64,6 +64,7 @@ final class AttachTest extends SqlStage {
   void itServesBeforeItHasCopiedAndDoesWithoutTheArchiveAfterwards() throws IOException {
     attach();
     assertThat(sumThere()).isEqualTo(ALL);
+    there.restore("unnamed", DATABASE, null, Ttl.KEEP);
     second.run("DELETE FROM t WHERE k = 'k1'", "UPDATE t SET n = 2 WHERE k = 'k2'", days(11, 11));
     splitAndFailOver();
     second.awaitUpkeep();

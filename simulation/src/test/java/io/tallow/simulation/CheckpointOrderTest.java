@@ -143,7 +143,7 @@ final class CheckpointOrderTest extends SqlStage {
   /** Gives what the reply says was restored. */
   private String restore(String copy, Path from, Wish wish) {
     Result result =
-        stage.run(new Operation.Restore(copy, from.toString(), null, 0, DATABASE, wish));
+        stage.run(new Operation.Restore(copy, from.toString(), null, 0, DATABASE, wish, false));
     assertThat(result.failure()).isNull();
     return result.subject();
   }

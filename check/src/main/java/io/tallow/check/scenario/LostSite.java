@@ -103,10 +103,7 @@ final class LostSite extends Scenario {
     awaitNodes(admin, second);
     admin.order("restore?all=true&attach=true&ttl=keep&history=%s&%s".formatted(history, folder));
     run.workload().readCopy(gateways, database, archived, lost);
-    Pause.until(
-        "the fetches",
-        Run.RECOVERY_LIMIT,
-        () -> admin.procedures("type = 'attach' AND status = 'running'").isEmpty());
+    Pause.until("the fetches", Run.RECOVERY_LIMIT, () -> admin.unfinishedProcedures().isEmpty());
     run.workload().readCopy(gateways, database, archived, lost);
     Set<Long> missing = new HashSet<>(acknowledged);
     Rows counted = gateways.execute(COUNTER, "SELECT n FROM counted");

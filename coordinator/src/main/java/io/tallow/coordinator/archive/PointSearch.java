@@ -134,7 +134,9 @@ public record PointSearch(ArchiveFolder folder) {
    * The choice never depends on which history has the moment, since that may be another cluster's.
    * Each cluster numbers its own procedures, so an id implies no history but the cluster's own.
    */
-  private String implied(Wish wish, @Nullable String own, List<Kept> all) {
+  private String implied(Wish wish, @Nullable String own, List<Kept> listed) {
+    List<Kept> all =
+        listed.stream().filter(each -> !ArchiveFolder.isReaders(each.history.id())).toList();
     if (own != null
         && all.stream().noneMatch(each -> each.isClaimed && !each.history.id().equals(own))) {
       return own;

@@ -186,13 +186,28 @@ public sealed interface HandOverSite extends Task {
           point -> {
             var _ = own(context);
             return point.stamp() > index
-                ? context.done(set(context, new HandOver(number, Phase.COMPLETE)))
+                ? context.next(
+                    new Report(point.history()), set(context, new HandOver(number, Phase.COMPLETE)))
                 : awaitRound(context);
           });
     }
 
     private static Outcome<Task, Change> awaitRound(Context context) {
       return context.waitForNodes("the archive's last round");
+    }
+  }
+
+  /** Tells the client which history the next site must restore. */
+  @Since(6)
+  record Report(String history) implements HandOverSite, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return context.done();
+    }
+
+    @Override
+    public String finding() {
+      return " (history " + history + ")";
     }
   }
 

@@ -17,6 +17,7 @@ import io.tallow.cli.admin.TokensCommand;
 import io.tallow.cli.cluster.ClusterCommand;
 import io.tallow.cli.cluster.HostCommand;
 import io.tallow.cli.cluster.OptimizeCommand;
+import io.tallow.cli.cluster.Trainee;
 import io.tallow.cli.common.TypedText;
 import io.tallow.cli.server.CredentialsCommand;
 import io.tallow.cli.server.ServerCommand;
@@ -62,7 +63,11 @@ public final class Tallow {
 
   private Tallow() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
+    if (List.of(arguments).equals(Trainee.ARGUMENTS)) {
+      Trainee.obey(Tallow::commandLine);
+      return;
+    }
     CommandLine command = commandLine(arguments);
     try {
       for (String argument : arguments) {

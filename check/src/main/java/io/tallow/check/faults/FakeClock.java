@@ -19,8 +19,9 @@ public final class FakeClock {
 
   private FakeClock() {}
 
+  /** A process that starts from an image can preload no library. */
   public static boolean isAvailable() {
-    return LIBRARY.isPresent();
+    return LIBRARY.isPresent() && NodeImages.FOLDER == null;
   }
 
   static Map<String, String> environment(Path offsetFile) {

@@ -82,6 +82,7 @@ public final class Testbed implements AutoCloseable {
   private final Thread cleanUp =
       new Thread(() -> processes.values().forEach(NodeProcess::killWithoutWaiting));
   private final Map<Integer, List<String>> namespaces = new ConcurrentHashMap<>();
+  private final NodeImages images;
   private int nextSlot;
 
   /** Starts nothing yet. */
@@ -90,6 +91,7 @@ public final class Testbed implements AutoCloseable {
     this.folder = folder.toAbsolutePath();
     this.onDeath = onDeath;
     network = PrivateNetwork.isEntered() ? new PrivateNetwork() : null;
+    images = new NodeImages(withJavaOptions(), setup.prefix());
     smallDisks = setup.diskMegabytes() > 0 ? new SmallDisks(setup.diskMegabytes()) : null;
     firstPort = Ports.freeRange((setup.shape().nodes() + SPARE_SLOTS) * PORTS_PER_NODE);
     Files.createDirectories(dataFolder());
@@ -268,6 +270,7 @@ public final class Testbed implements AutoCloseable {
     if (network != null) {
       network.close();
     }
+    images.requireThatAllWereUsed();
   }
 
   /** Each role starts on another host, so that hosts differ in what they carry. */
@@ -309,21 +312,27 @@ public final class Testbed implements AutoCloseable {
   private void launch(Node node, String label, List<Node> coordinators) throws IOException {
     Path data = dataFolder().resolve(label);
     List<List<String>> builds = commandLines(node, data, coordinators);
+    ProcessBuilder command = withJavaOptions();
+    if (setup.fakeClocks()) {
+      FakeClock.shift(NodeProcess.clockFile(data), Duration.ZERO);
+      command.environment().putAll(FakeClock.environment(NodeProcess.clockFile(data)));
+    }
+    Path log = folder.resolve("logs").resolve(label + ".log");
+    images.use(command, node.role(), log);
+    var process =
+        new NodeProcess(command, builds, data, log, how -> onDeath.accept(label + " " + how));
+    processes.put(node, process);
+    process.start();
+  }
+
+  private static ProcessBuilder withJavaOptions() {
     var command = new ProcessBuilder();
     command
         .environment()
         .put(
             "TALLOW_JAVA_OPTIONS",
             System.getenv().getOrDefault("TALLOW_CHECK_NODE_OPTIONS", JAVA_OPTIONS));
-    if (setup.fakeClocks()) {
-      FakeClock.shift(NodeProcess.clockFile(data), Duration.ZERO);
-      command.environment().putAll(FakeClock.environment(NodeProcess.clockFile(data)));
-    }
-    Path log = folder.resolve("logs").resolve(label + ".log");
-    var process =
-        new NodeProcess(command, builds, data, log, how -> onDeath.accept(label + " " + how));
-    processes.put(node, process);
-    process.start();
+    return command;
   }
 
   private List<String> serverArguments(Node node, Path data, List<Node> group) {

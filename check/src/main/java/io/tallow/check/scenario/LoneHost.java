@@ -23,7 +23,8 @@ final class LoneHost extends Scenario {
   @Override
   List<Trial> trials() {
     if (!FakeClock.isAvailable()) {
-      throw new ParameterException(spec().commandLine(), "this scenario needs libfaketime");
+      throw new ParameterException(
+          spec().commandLine(), "this scenario needs libfaketime, and nodes without images");
     }
     var setup =
         new Testbed.Setup(new ClusterShape(1, 1, 1, 1, 1), true, List.of(), List.of("--copies=1"));

@@ -20,7 +20,7 @@ final class Overlaps extends Scenario {
     requirePrivateNetwork();
     LoadProfile load = LoadProfile.USUAL.withoutProcedures();
     if (!FakeClock.isAvailable()) {
-      say("Skipping clock jumps: they need libfaketime.");
+      say("Skipping clock jumps: they need libfaketime, and nodes without images.");
     }
     var setup =
         new Testbed.Setup(ClusterShape.SMALL, FakeClock.isAvailable(), List.of(), List.of());

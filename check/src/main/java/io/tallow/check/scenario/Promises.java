@@ -102,7 +102,7 @@ final class Promises extends Scenario {
   @Override
   List<Trial> trials() {
     if (!FakeClock.isAvailable()) {
-      say("Skipping clock jumps: they need libfaketime.");
+      say("Skipping clock jumps: they need libfaketime, and nodes without images.");
     }
     return LongStream.range(seed, seed + seeds).mapToObj(this::trial).toList();
   }

@@ -88,6 +88,16 @@ public final class ClusterCommand {
     return aside;
   }
 
+  @Command(
+      description = {
+        "Make images of warm JVMs, from which this folder's nodes then start.",
+        "It needs the tool warmstart. Delete DIR/images to do without."
+      })
+  void images(@Mixin ClusterFolder folder) throws IOException {
+    new Images(folder, folder.read(), Release.own()).makeAgain();
+    System.out.println("The nodes will start from the images in " + Images.folderOf(folder));
+  }
+
   @Command(description = "Stop every node, and keep the data.")
   void down(@Mixin ClusterFolder folder) throws IOException {
     List<Member> nodes = folder.read().nodes();

@@ -55,9 +55,13 @@ final class JvmSizing {
 
   private JvmSizing() {}
 
+  /**
+   * It is rounded, since it differs a little at each boot, and an image fits only its own flags.
+   */
   static long machineMegabytes() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-        >> 20;
+    long bytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return (bytes >> 20) / 32 * 32;
   }
 
   static List<String> flags(Layout layout, NodeKind kind, int cores) {

@@ -1,10 +1,12 @@
 package io.tallow.cli.cluster;
 
 import io.tallow.cli.server.NodeKind;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +75,19 @@ record Member(
     return pid <= 0
         ? Optional.empty()
         : ProcessHandle.of(pid)
-            .filter(
-                process -> process.info().commandLine().orElse("").contains("--dir=" + dir + " "));
+            .filter(process -> commandLine(process).contains("--dir=" + dir + " "));
+  }
+
+  /** A process has no arguments for a moment as it becomes Java, as one without its image does. */
+  private static String commandLine(ProcessHandle process) {
+    for (int tries = 1; ; tries++) {
+      ProcessHandle.Info info = process.info();
+      String line = info.commandLine().orElse("");
+      if (line.contains(" ") || !info.command().orElse("").endsWith("/java") || tries == 100) {
+        return line;
+      }
+      LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+    }
   }
 
   boolean running() {

@@ -42,10 +42,8 @@ final class NodeLauncher {
       throws IOException {
     Path folder = cluster.data(node);
     Path log = cluster.log(node);
-    List<String> flags = jvmFlags(layout, node.kind());
-    StartCache cache = HostCache.choose(cluster, release, flags.contains(JvmSizing.ZGC));
-    flags.addAll(0, cache.flags(node.kind()));
-    List<String> command = new ArrayList<>(release.command(flags));
+    List<String> jvm = jvm(layout, node.kind(), release, cluster);
+    List<String> command = new ArrayList<>(jvm);
     command.addAll(arguments(layout, node, folder));
 
     if (log.toFile().length() > MAX_LOG_BYTES) {
@@ -56,12 +54,12 @@ final class NodeLauncher {
     if (niceness > 0) {
       detached.addAll(List.of("nice", "-n", Integer.toString(niceness)));
     }
-    detached.addAll(command);
     var builder = new ProcessBuilder(detached).redirectError(Redirect.DISCARD);
+    new Images(cluster, layout, release).useIfKept(builder, node, jvm);
+    builder.command().addAll(command);
     // The layout alone decides, whichever shell a node is restarted from.
     builder.environment().keySet().removeAll(OPTION_VARIABLES);
-    // Otherwise glibc keeps a pool of memory for nearly every thread.
-    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    limitArenas(builder);
     long pid = start(builder);
     var started =
         new Member(
@@ -78,6 +76,19 @@ final class NodeLauncher {
         Duration.ofSeconds(30),
         () -> started.running() || !isStarting(pid));
     return started;
+  }
+
+  /** A node's command line, without its arguments. */
+  static List<String> jvm(Layout layout, NodeKind kind, Release release, ClusterFolder cluster) {
+    List<String> flags = jvmFlags(layout, kind);
+    StartCache cache = HostCache.choose(cluster, release, flags.contains(JvmSizing.ZGC));
+    flags.addAll(0, cache.flags(kind));
+    return release.command(flags);
+  }
+
+  /** Otherwise glibc keeps a pool of memory for nearly every thread. */
+  static void limitArenas(ProcessBuilder builder) {
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
   }
 
   private static long start(ProcessBuilder detacher) throws IOException {

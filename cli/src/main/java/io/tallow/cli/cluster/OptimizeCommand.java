@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Builds the {@link StartCache}. Its hidden options are for the processes that the JVM records. */
+/** Builds the {@link StartCache}. Its hidden options are for other commands. */
 @Command(
     name = "optimize",
     description = {
@@ -21,12 +21,20 @@ public final class OptimizeCommand implements Callable<Integer> {
   @Option(names = "--port", hidden = true, description = "The rehearsal's first port.")
   int port;
 
+  @Option(names = "--rounds", hidden = true, description = "How many writes and queries it has.")
+  int rounds;
+
   @Option(names = "--storage", hidden = true, description = "Be only its separate storage node.")
   boolean storage;
 
+  @Option(names = "--server-images", hidden = true, description = "Make images for the checker.")
+  @Nullable Path serverImages;
+
   @Override
   public Integer call() throws IOException {
-    if (rehearsal == null) {
+    if (serverImages != null) {
+      Images.makeForServers(serverImages);
+    } else if (rehearsal == null) {
       boolean forZgc = Runtime.getRuntime().availableProcessors() == 1;
       StartCache cache = StartCache.installedWith(Release.own(), forZgc);
       cache.build();
@@ -34,7 +42,7 @@ public final class OptimizeCommand implements Callable<Integer> {
     } else if (storage) {
       new Rehearsal(rehearsal, port).runSeparateNode();
     } else {
-      new Rehearsal(rehearsal, port).run();
+      new Rehearsal(rehearsal, port).run(rounds);
     }
     return 0;
   }

@@ -28,7 +28,6 @@ import picocli.CommandLine;
 final class Rehearsal {
   static final int PORTS = 16;
 
-  private static final int ROUNDS = 150;
   private static final String CREDENTIALS = "credentials";
 
   private final ClusterFolder folder = new ClusterFolder();
@@ -49,7 +48,7 @@ final class Rehearsal {
             NetworkOptions.LOOPBACK,
             planner.coordinators(NetworkOptions.LOOPBACK),
             0,
-            List.of("--credentials=" + path.resolve(CREDENTIALS), "--silence=5s"));
+            List.of(credentialsOption(path), "--silence=5s"));
     separate = layout.withRole(NodeKind.STORAGE).getLast();
   }
 
@@ -58,13 +57,24 @@ final class Rehearsal {
     Programs.run(Programs.tallow(List.of("credentials", "--dir=" + path.resolve(CREDENTIALS))));
   }
 
+  static String credentialsOption(Path path) {
+    return "--credentials=" + path.resolve(CREDENTIALS);
+  }
+
+  static TallowClient withCredentials(TallowClient client, Path path) throws IOException {
+    Path credentials = path.resolve(CREDENTIALS);
+    return client
+        .withTls(GatewayOptions.Credentials.trusting(credentials.resolve(Credentials.AUTHORITY)))
+        .withToken(Files.readString(credentials.resolve(CredentialsCommand.ROOT_TOKEN)).strip());
+  }
+
   /** Returns when the standard input ends, so that the node cannot outlive whoever started it. */
   void runSeparateNode() throws IOException {
     start(separate);
     System.in.transferTo(OutputStream.nullOutputStream());
   }
 
-  void run() throws IOException {
+  void run(int rounds) throws IOException {
     List<ServerCommand> storage = new ArrayList<>();
     for (Member node : layout.nodes()) {
       if (node.kind() != NodeKind.STORAGE) {
@@ -82,16 +92,11 @@ final class Rehearsal {
           "the nodes",
           Duration.ofMinutes(2),
           () -> layout.nodes().stream().allMatch(node -> health.isReady(node).orElse(false)));
-      Path credentials = folder.path().resolve(CREDENTIALS);
       TallowClient client =
-          new TallowClient(URI.create(layout.http().getFirst()))
-              .withTls(
-                  GatewayOptions.Credentials.trusting(credentials.resolve(Credentials.AUTHORITY)))
-              .withToken(
-                  Files.readString(credentials.resolve(CredentialsCommand.ROOT_TOKEN)).strip());
-      var load = new RehearsalLoad(client, ROUNDS);
+          withCredentials(new TallowClient(URI.create(layout.http().getFirst())), folder.path());
+      var load = new RehearsalLoad(client, "fleet", rounds);
       load.begin();
-      exercise(client, load, health);
+      exercise(client, load, health, rounds);
       failOver(client, load, health, storage);
       load.end();
     }
@@ -108,11 +113,12 @@ final class Rehearsal {
     return command;
   }
 
-  private void exercise(TallowClient client, RehearsalLoad load, Health health) throws IOException {
-    for (int round = 0; round < ROUNDS; round++) {
+  private void exercise(TallowClient client, RehearsalLoad load, Health health, int rounds)
+      throws IOException {
+    for (int round = 0; round < rounds; round++) {
       load.round();
       if (round % 50 == 10) {
-        client.post("/admin/flush?db=" + RehearsalLoad.DATABASE, new byte[0]);
+        load.flush();
       } else if (round % 50 == 25) {
         for (Reports.Region region : health.regions()) {
           String move = "/admin/regions/move?region=" + region.regionId();
@@ -123,7 +129,7 @@ final class Rehearsal {
           }
         }
         load.changeSchemas();
-        client.post("/admin/compact?db=" + RehearsalLoad.DATABASE, new byte[0]);
+        load.compact();
       }
     }
   }

@@ -13,8 +13,6 @@ import java.util.zip.GZIPOutputStream;
 
 /** The requests of a {@link Rehearsal}: those of collectors, dashboards and migrations. */
 final class RehearsalLoad {
-  static final String DATABASE = "fleet";
-
   /** The rounds then span many minutes, so that nodes summarize and store some. */
   private static final Duration STEP = Duration.ofSeconds(5);
 
@@ -41,19 +39,21 @@ final class RehearsalLoad {
           "DROP TABLE old_meters");
 
   private final TallowClient client;
+  private final String database;
   private Instant time;
   private int round;
 
   /** The rows of so many rounds reach the present. */
-  RehearsalLoad(TallowClient client, int rounds) {
+  RehearsalLoad(TallowClient client, String database, int rounds) {
+    this.database = database;
     this.client = client;
     time = Instant.now().truncatedTo(ChronoUnit.SECONDS).minus(STEP.multipliedBy(rounds));
   }
 
   void begin() throws IOException {
-    client.execute(null, "CREATE DATABASE " + DATABASE);
+    client.execute(null, "CREATE DATABASE " + database);
     client.execute(
-        DATABASE,
+        database,
         "CREATE TABLE turbines (time TIMESTAMP, farm TEXT, turbine TEXT, power DOUBLE PRECISION,"
             + " PRIMARY KEY (farm, turbine, time)) WITH (regions = 3, ttl = '30 days')");
   }
@@ -62,12 +62,20 @@ final class RehearsalLoad {
   void round() throws IOException {
     time = time.plus(STEP);
     if (round++ % 2 == 0) {
-      client.store(DATABASE, lines());
+      client.store(database, lines());
     } else {
       storeCompressed(lines());
     }
     String range = "time >= '%s' AND time < '%s'".formatted(time.minusSeconds(3600), time);
-    client.execute(DATABASE, QUERIES.get(round % QUERIES.size()).replace("RANGE", range));
+    client.execute(database, QUERIES.get(round % QUERIES.size()).replace("RANGE", range));
+  }
+
+  void flush() throws IOException {
+    client.post("/admin/flush?db=" + database, new byte[0]);
+  }
+
+  void compact() throws IOException {
+    client.post("/admin/compact?db=" + database, new byte[0]);
   }
 
   void askEverything() throws IOException {
@@ -78,7 +86,7 @@ final class RehearsalLoad {
 
   void changeSchemas() throws IOException {
     for (String change : SCHEMA_CHANGES) {
-      client.execute(DATABASE, change);
+      client.execute(database, change);
     }
   }
 
@@ -87,7 +95,7 @@ final class RehearsalLoad {
     for (String table : List.of("nodes", "regions", "procedures")) {
       client.execute(null, "SELECT * FROM system." + table);
     }
-    client.execute(null, "DROP DATABASE " + DATABASE);
+    client.execute(null, "DROP DATABASE " + database);
   }
 
   private void storeCompressed(String lines) throws IOException {
@@ -95,7 +103,7 @@ final class RehearsalLoad {
     try (var gzip = new GZIPOutputStream(body)) {
       gzip.write(lines.getBytes(UTF_8));
     }
-    client.withHeader("Content-Encoding", "gzip").write(DATABASE, "ns", body.toByteArray());
+    client.withHeader("Content-Encoding", "gzip").write(database, "ns", body.toByteArray());
   }
 
   private String lines() {

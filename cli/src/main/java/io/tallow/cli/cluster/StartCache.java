@@ -112,10 +112,13 @@ record StartCache(Release release, Path folder, boolean forZgc) {
   }
 
   private ProcessBuilder recording(Path output, int niceness, String... arguments) {
-    String flag =
-        forZgc ? "-XX:DumpLoadedClassList=" + listFor(output) : "-XX:AOTCacheOutput=" + output;
-    ProcessBuilder jvm = jvm(niceness, List.of(flag));
-    jvm.command().add("optimize");
+    // A list of classes has no profiles, so it needs neither hot code nor the optimizing compiler.
+    List<String> flags =
+        forZgc
+            ? List.of("-XX:DumpLoadedClassList=" + listFor(output), "-XX:TieredStopAtLevel=1")
+            : List.of("-XX:AOTCacheOutput=" + output);
+    ProcessBuilder jvm = jvm(niceness, flags);
+    jvm.command().addAll(List.of("optimize", "--rounds=" + (forZgc ? 50 : 150)));
     jvm.command().addAll(List.of(arguments));
     return jvm;
   }

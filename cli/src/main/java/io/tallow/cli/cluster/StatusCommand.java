@@ -52,6 +52,7 @@ final class StatusCommand implements Callable<Integer> {
     } catch (IOException unreachable) {
       remarks.add("No leader: " + unreachable.getMessage());
     }
+    remarks.addAll(Images.describeStarts(folder, layout));
     output.print(
         List.of("node", "role", "host", "port", "pid", "state", "regions"),
         layout.nodes().stream()

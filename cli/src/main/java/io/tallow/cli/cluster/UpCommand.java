@@ -10,6 +10,7 @@ import io.tallow.cli.server.SharedOptions;
 import io.tallow.disk.DiskSettings;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -94,15 +95,27 @@ final class UpCommand implements Callable<Integer> {
       description = "What all nodes may use together, such as 32g. Default: half of the machine's.")
   @Nullable Long memoryMegabytes;
 
+  @Option(
+      names = Images.OPTION,
+      paramLabel = "DIR",
+      description =
+          "Start from images of warm JVMs in this folder, and make those that it lacks first. Default: none.")
+  @Nullable Path images;
+
   @Mixin SharedOptions shared = new SharedOptions();
 
-  /** Only the shared options have variables here: TALLOW_COORDINATORS is a list, not a number. */
+  /**
+   * Only the images and the shared options have variables here: TALLOW_COORDINATORS is a list, not
+   * a number.
+   */
   static final class SharedVariables implements IDefaultValueProvider {
     private final Set<String> shared = SharedOptions.names();
 
     @Override
     public @Nullable String defaultValue(ArgSpec argument) {
-      return argument instanceof OptionSpec option && shared.contains(option.longestName())
+      return argument instanceof OptionSpec option
+              && (shared.contains(option.longestName())
+                  || option.longestName().equals(Images.OPTION))
           ? System.getenv(ConfigFile.variable(option.longestName()))
           : null;
     }
@@ -133,6 +146,9 @@ final class UpCommand implements Callable<Integer> {
                 if (planned.nodes().size() >= NODES_WORTH_OPTIMIZING) {
                   StartCache.installedWith(Release.own(), NodeLauncher.mostUseZgc(planned))
                       .buildIfPossible();
+                }
+                if (images != null) {
+                  new Images(folder, planned, Release.own()).keepIn(images);
                 }
                 return planned;
               },

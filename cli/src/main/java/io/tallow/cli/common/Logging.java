@@ -8,12 +8,13 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends logs to standard error. It is code and not XML, which would slow every node's start. */
 public final class Logging extends ContextAwareBase implements Configurator {
   @Override
   public ExecutionStatus configure(LoggerContext logs) {
-    if (System.getProperty("logback.configurationFile") != null) {
+    if (hasOwnFile()) {
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
     var encoder = new PatternLayoutEncoder();
@@ -30,12 +31,27 @@ public final class Logging extends ContextAwareBase implements Configurator {
     var root = logs.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(console);
     root.setLevel(Level.WARN);
+    readLevel(logs);
+    return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /** A node that starts from an image has the level of that image's rehearsal until then. */
+  public static void readLevel() {
+    if (!hasOwnFile() && LoggerFactory.getILoggerFactory() instanceof LoggerContext logs) {
+      readLevel(logs);
+    }
+  }
+
+  private static boolean hasOwnFile() {
+    return System.getProperty("logback.configurationFile") != null;
+  }
+
+  private static void readLevel(LoggerContext logs) {
     Level level = Level.toLevel(System.getenv("TALLOW_LOG_LEVEL"), Level.INFO);
     logs.getLogger("io.tallow").setLevel(level);
     // Ratis warns, with a stack, of each retry to a member that is down.
     logs.getLogger("org.apache.ratis")
         .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.ERROR : Level.INFO);
     logs.getLogger("org.apache.ratis.server.raftlog").setLevel(Level.WARN);
-    return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 }

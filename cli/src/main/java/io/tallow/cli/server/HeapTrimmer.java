@@ -4,7 +4,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -21,13 +21,24 @@ final class HeapTrimmer {
   private HeapTrimmer() {}
 
   /** Trims only if the JVM's flags make such a collection run beside the node's work. */
-  static void start(NodeKind kind) {
+  static void start(NodeKind kind, CompletableFuture<?> stopped) {
     keepRoomForZgc();
     if (kind == NodeKind.COORDINATOR) {
       keepHeap();
       return;
     }
-    Thread.ofPlatform().daemon().name("heap-trimmer").start(HeapTrimmer::run);
+    Thread trimmer =
+        Thread.ofPlatform()
+            .daemon()
+            .name("heap-trimmer")
+            .start(() -> {
+              try {
+                run();
+              } catch (InterruptedException _) {
+                // Its node has stopped.
+              }
+            });
+    stopped.thenRun(trimmer::interrupt);
   }
 
   /**
@@ -52,8 +63,8 @@ final class HeapTrimmer {
         .setVMOption("MaxHeapFreeRatio", "100");
   }
 
-  private static void run() {
-    LockSupport.parkNanos(PERIOD.toNanos());
+  private static void run() throws InterruptedException {
+    Thread.sleep(PERIOD);
     var flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     boolean concurrent =
         Stream.of("UseG1GC", "ExplicitGCInvokesConcurrent")
@@ -67,7 +78,7 @@ final class HeapTrimmer {
           rested++) {
         cycles = markingPauses();
         // Nodes that started together must not collect together.
-        LockSupport.parkNanos((long) (PERIOD.toNanos() * (0.5 + Math.random())));
+        Thread.sleep((long) (PERIOD.toMillis() * (0.5 + Math.random())));
       }
       long before = committed();
       if (markingPauses() == cycles) {

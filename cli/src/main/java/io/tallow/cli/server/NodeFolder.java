@@ -34,8 +34,6 @@ public final class NodeFolder {
   private final NodeKind role;
   private final String name;
   private final FileVolume volume;
-
-  @SuppressWarnings("UnusedVariable") // Collecting it would release the lock.
   private final FileChannel lock;
 
   NodeFolder(Path path, NodeKind role, String name) throws IOException {
@@ -60,6 +58,10 @@ public final class NodeFolder {
       throw new IOException("another process is running a node in " + path, held);
     }
     return lock;
+  }
+
+  void unlock() throws IOException {
+    lock.close();
   }
 
   /** Returns the cluster that the folder belongs to, if any, and refuses another node's folder. */
@@ -114,11 +116,13 @@ public final class NodeFolder {
     return label;
   }
 
-  /** Blocks until the folder is emptied, moved or replaced. Open files would hide that. */
+  /**
+   * Blocks until the folder is unlocked, emptied, moved or replaced. Open files would hide that.
+   */
   IOException awaitLoss() {
     try {
       Object locked = volume.identity(LOCK);
-      while (volume.identity(LOCK).equals(locked)) {
+      while (lock.isOpen() && volume.identity(LOCK).equals(locked)) {
         Pause.sleep(CHECK_PERIOD);
       }
     } catch (IOException _) {

@@ -38,6 +38,7 @@ final class NodeProcess {
   private final Monitoring monitoring;
   private volatile @Nullable NettyLoop ownLoop;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
 
   NodeProcess(ServerCommand options) throws IOException {
     this.options = options;
@@ -83,12 +84,12 @@ final class NodeProcess {
       folder.label(clusterId);
     }
     transport.join(clusterId);
-    HeapTrimmer.start(options.role);
+    HeapTrimmer.start(options.role, stopped);
     if (options.role != NodeKind.STORAGE && options.role != NodeKind.GATEWAY) {
       Thread.ofPlatform().name("folder").daemon().start(() -> failure.complete(folder.awaitLoss()));
     }
 
-    var roles = new Roles(options, clusterId, transport, coordinators, failure::complete);
+    var roles = new Roles(options, clusterId, transport, coordinators, failure::complete, stopped);
     if (whole) {
       List<RunningNode> nodes = new ArrayList<>();
       for (Role role : List.of(Role.COORDINATOR, Role.STORAGE, Role.DISK, Role.GATEWAY)) {
@@ -106,7 +107,8 @@ final class NodeProcess {
       if (listensLast) {
         network.listen(options.network.listen());
       }
-      OwnAddress.leadsElsewhere(self, clusterId, options.shared.nodeCredentials())
+      OwnAddress.leadsElsewhere(
+              loop.newLoop("own-address"), self, clusterId, options.shared.nodeCredentials())
           .thenAccept(taken -> {
             if (taken) {
               failure.complete(OwnAddress.taken(self.address()));
@@ -188,8 +190,14 @@ final class NodeProcess {
     return learned.orElseGet(ClusterIds::random);
   }
 
-  void closeLoop() {
+  /**
+   * Ends a storage node, disk node or gateway as a kill would, and lets go of all that it holds.
+   */
+  void stop() throws IOException {
     Objects.requireNonNull(ownLoop).close();
+    stopped.complete(null);
+    failure.complete(new IOException(name + " was stopped"));
+    folder.unlock();
   }
 
   /** Blocks for as long as the nodes can go on. */

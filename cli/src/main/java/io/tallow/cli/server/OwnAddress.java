@@ -25,13 +25,14 @@ final class OwnAddress {
             .formatted(address));
   }
 
-  /** Asks until somebody answers there, and says whether that is another process. */
+  /**
+   * Asks until somebody answers there, closes the loop, and says whether that was another process.
+   */
   static CompletableFuture<Boolean> leadsElsewhere(
-      NodeIdentity self, String clusterId, Optional<Credentials> credentials) {
+      NettyLoop loop, NodeIdentity self, String clusterId, Optional<Credentials> credentials) {
     // The node's own transport would hand it the call without the network.
     var outside = new Transport(credentials);
     outside.join(clusterId);
-    var loop = new NettyLoop("own-address");
     var answer = new CompletableFuture<Boolean>();
     loop.execute(() -> askLater(loop, outside.network(loop, self.address()), self, answer));
     return answer.whenComplete((_, _) -> loop.close());

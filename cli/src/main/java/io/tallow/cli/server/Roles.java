@@ -60,6 +60,7 @@ final class Roles {
   private final Transport transport;
   private final List<Address> coordinators;
   private final Consumer<Throwable> onFailure;
+  private final CompletableFuture<?> stopped;
   private final boolean whole;
 
   Roles(
@@ -67,7 +68,9 @@ final class Roles {
       String clusterId,
       Transport transport,
       List<Address> coordinators,
-      Consumer<Throwable> onFailure) {
+      Consumer<Throwable> onFailure,
+      CompletableFuture<?> stopped) {
+    this.stopped = stopped;
     this.options = options;
     this.clusterId = clusterId;
     this.shared = options.shared;
@@ -90,11 +93,11 @@ final class Roles {
     };
   }
 
-  private Network amongPeers(NodeIdentity self, Loop loop, NettyNetwork direct) {
+  private Network amongPeers(NodeIdentity self, NettyLoop loop, NettyNetwork direct) {
     var peers =
         new PeerNetwork(
             loop, self.role() == Role.COORDINATOR ? spread(self, direct) : direct, self.role());
-    var own = new NettyLoop("pulse");
+    var own = loop.newLoop("pulse");
     new Pulse(peers, own, transport.network(own, self.address()), self, coordinators).start();
     return peers;
   }
@@ -233,7 +236,9 @@ final class Roles {
     // Requests in flight are answered first, so that a planned restart fails none.
     Runnable drain =
         () -> node.drain().completeOnTimeout(null, DRAIN_SECONDS, TimeUnit.SECONDS).join();
-    Runtime.getRuntime().addShutdownHook(new Thread(drain));
+    var hook = new Thread(drain);
+    Runtime.getRuntime().addShutdownHook(hook);
+    stopped.thenRun(() -> Runtime.getRuntime().removeShutdownHook(hook));
     return new RunningNode(loop, node::isReady, node::metrics);
   }
 

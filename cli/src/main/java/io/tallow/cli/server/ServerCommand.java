@@ -1,6 +1,7 @@
 package io.tallow.cli.server;
 
 import io.tallow.cli.common.ConfigFile;
+import io.tallow.cli.common.Logging;
 import io.tallow.coordinator.raft.RaftConfig;
 import io.tallow.wire.Address;
 import java.io.IOException;
@@ -53,6 +54,7 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Logging.readLevel();
     shared.check(network.listen());
     Roles.checkHeap(role);
     var process = new NodeProcess(this);
@@ -62,8 +64,8 @@ public final class ServerCommand implements Callable<Integer> {
   }
 
   /** Makes the node seem killed, for a rehearsal that runs several nodes in one process. */
-  public void crash() {
-    Objects.requireNonNull(running).closeLoop();
+  public void crash() throws IOException {
+    Objects.requireNonNull(running).stop();
   }
 
   Address address() {

@@ -166,7 +166,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public Loop newBlockingLoop(String name) {
-    var started = new NettyLoop(name, true);
+    return closingWithThis(new NettyLoop(name, true));
+  }
+
+  /** Starts a loop that is closed along with this one. */
+  public NettyLoop newLoop(String name) {
+    return closingWithThis(new NettyLoop(name));
+  }
+
+  private NettyLoop closingWithThis(NettyLoop started) {
     dependents.add(started);
     return started;
   }

@@ -66,6 +66,7 @@ public final class Gateway {
 
   private final Loop loop;
   private final GatewayConfig config;
+  private final List<Address> coordinators;
   private final Resources resources;
 
   /** For what waits in clients' connections: bytes not yet decoded, and unread replies. */
@@ -95,6 +96,7 @@ public final class Gateway {
       GatewayConfig config) {
     this.loop = loop;
     this.config = config;
+    this.coordinators = coordinators;
     stalls = new StallGuard(loop);
     router = new Router(loop, network, self, coordinators);
     int cores = config.cores();
@@ -158,7 +160,9 @@ public final class Gateway {
     loop.workers().execute(engine::warmUp);
     HttpServer inner = CompletableFuture.supplyAsync(this::warmUp, loop).join();
     loop.execute(this::join);
-    CompletableFuture.completedFuture(router).thenComposeAsync(OwnersAwaited::by, loop).join();
+    CompletableFuture.completedFuture(router)
+        .thenComposeAsync(_ -> OwnersAwaited.by(router, coordinators), loop)
+        .join();
     loop.execute(stalls::start);
     loop.execute(() -> new Drill(router, writer, inner).start());
     listen(sockets, config.http(), http);

@@ -3,6 +3,7 @@ package io.tallow.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.routing.Router;
+import io.tallow.wire.Address;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
@@ -10,6 +11,8 @@ import io.tallow.wire.Route;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Tells a starting gateway when to open its clients' ports: once half of the regions have an owner
@@ -24,7 +27,7 @@ public final class OwnersAwaited {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
 
   /** Gateways start last, so coordinators that take longer are probably not on their way. */
-  private static final Duration LONGEST_WAIT_FOR_A_CATALOG = Duration.ofSeconds(2);
+  private static final Duration LONGEST_WAIT_FOR_COORDINATORS = Duration.ofSeconds(2);
 
   private static final Duration PERIOD = Duration.ofMillis(100);
   private static final Duration CALL_LIMIT = Duration.ofSeconds(1);
@@ -38,17 +41,25 @@ public final class OwnersAwaited {
   }
 
   /** Call it on the router's loop. */
-  public static CompletableFuture<Done> by(Router router) {
+  public static CompletableFuture<Done> by(Router router, List<Address> coordinators) {
     var wait = new OwnersAwaited(router);
     router.loop().schedule(LONGEST_WAIT, () -> wait.over.complete(Done.DONE));
-    router.loop().schedule(LONGEST_WAIT_FOR_A_CATALOG, wait::endUnlessLoaded);
+    router
+        .loop()
+        .schedule(LONGEST_WAIT_FOR_COORDINATORS, () -> wait.endUnlessMostRun(coordinators));
     wait.look();
     return wait.over;
   }
 
-  private void endUnlessLoaded() {
+  /** On full cores, those that run may need many more seconds to read their logs and elect one. */
+  private void endUnlessMostRun(List<Address> coordinators) {
     if (!router.mirror().isLoaded()) {
-      over.complete(Done.DONE);
+      count(coordinators.stream().map(address -> identify(address).thenApply(_ -> true)))
+          .thenAccept(running -> {
+            if (2 * running <= coordinators.size() && !router.mirror().isLoaded()) {
+              over.complete(Done.DONE);
+            }
+          });
     }
   }
 
@@ -70,20 +81,26 @@ public final class OwnersAwaited {
             .flatMap(table -> table.routes().stream())
             .toList();
     int sampled = Math.min(routes.size(), REGIONS_SAMPLED);
-    CompletableFuture<Integer> answering = completedFuture(0);
-    for (int i = 0; i < sampled; i++) {
-      NodeIdentity owner = routes.get(i * routes.size() / sampled).owner();
-      if (owner != null) {
-        answering = answering.thenCombine(answers(owner), (sum, one) -> one ? sum + 1 : sum);
-      }
-    }
-    return answering.thenApply(count -> 2 * count >= sampled);
+    Stream<NodeIdentity> owners =
+        IntStream.range(0, sampled)
+            .boxed()
+            .flatMap(i -> Stream.ofNullable(routes.get(i * routes.size() / sampled).owner()));
+    return count(owners.map(this::answers)).thenApply(answering -> 2 * answering >= sampled);
   }
 
   /** A node that has restarted answers at its old address before it has any regions. */
   private CompletableFuture<Boolean> answers(NodeIdentity owner) {
-    return router
-        .call(owner.address(), new PeerRequest.Identify(), CALL_LIMIT)
-        .handle((life, failure) -> failure == null && life.bootId() == owner.bootId());
+    return identify(owner.address()).thenApply(life -> life.bootId() == owner.bootId());
+  }
+
+  private CompletableFuture<PeerRequest.Life> identify(Address node) {
+    return router.call(node, new PeerRequest.Identify(), CALL_LIMIT);
+  }
+
+  /** A test that fails counts as false. */
+  private static CompletableFuture<Integer> count(Stream<CompletableFuture<Boolean>> tests) {
+    return tests
+        .map(test -> test.handle((passed, failure) -> failure == null && passed ? 1 : 0))
+        .reduce(completedFuture(0), (sum, one) -> sum.thenCombine(one, Integer::sum));
   }
 }

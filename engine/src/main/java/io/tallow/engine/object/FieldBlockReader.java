@@ -124,11 +124,14 @@ final class FieldBlockReader {
   }
 
   /** Gives the same summary as its writer would have. Returns false if there can be none. */
-  boolean computeSummary(ChunkTimes chunk, Summary into) {
+  boolean computeSummary(ChunkTimes chunk, boolean withBounds, Summary into) {
     int count = moveToValues(chunk);
     long[] values = decoders.numbers(count);
     var _ = decodeNumbers(decoders.source, count, false, values, 0, count);
-    return into.setTo(values, 0, count);
+    if (withBounds) {
+      into.setBounds(values, 0, count);
+    }
+    return into.setSum(values, 0, count);
   }
 
   /** Returns how many values the entry has. */

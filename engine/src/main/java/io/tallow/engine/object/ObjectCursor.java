@@ -211,7 +211,7 @@ final class ObjectCursor extends SeriesSource {
           summary.count = 0;
         } else if (!fieldBlocks[field].readSummary(chunks, summary)) {
           wasDecoded = true;
-          if (!fieldBlocks[field].computeSummary(chunks, summary)) {
+          if (!fieldBlocks[field].computeSummary(chunks, sink.needsBounds[field], summary)) {
             return;
           }
         }

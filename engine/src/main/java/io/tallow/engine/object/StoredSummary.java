@@ -31,9 +31,10 @@ final class StoredSummary {
               ? numbers[i]
               : Double.doubleToRawLongBits(Digits.valueOf(form, numbers[i]));
     }
-    if (!summary.setTo(doubles, 0, to - from)) {
+    if (!summary.setSum(doubles, 0, to - from)) {
       return;
     }
+    summary.setBounds(doubles, 0, to - from);
     bounds.clear();
     encoders.doubles.encode(new long[] {summary.least, summary.greatest}, 0, 2, bounds);
     ByteSink entry = encoders.entry;

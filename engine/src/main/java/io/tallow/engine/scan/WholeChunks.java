@@ -39,6 +39,10 @@ final class WholeChunks extends ChunkSink {
     for (int i = 0; i < inputs.length; i++) {
       int field = columns.bareField(aggregates.get(i).input());
       inputs[i] = field < 0 ? rows : fields[field];
+      Aggregate.Function function = aggregates.get(i).function();
+      if (field >= 0 && (function == Aggregate.Function.MIN || function == Aggregate.Function.MAX)) {
+        needsBounds[field] = true;
+      }
     }
   }
 

@@ -11,12 +11,16 @@ public abstract class ChunkSink {
   /** The same for each selected field, all of which must be doubles. */
   public final Summary[] fields;
 
+  /** For each field, whether its summary must have bounds, which cost more to find than its sum. */
+  public final boolean[] needsBounds;
+
   private long chunks;
   private long lastTime;
   private long rowsDecoded;
 
   protected ChunkSink(int fieldCount) {
     fields = new Summary[fieldCount];
+    needsBounds = new boolean[fieldCount];
     Arrays.setAll(fields, _ -> new Summary());
   }
 

@@ -57,7 +57,8 @@ final class BucketRuns {
   }
 
   static boolean within(long time, long start, long width) {
-    return Long.compareUnsigned(time - start, width) < 0;
+    // Unsigned, without the two calls that the quick compiler makes of the library's method.
+    return time - start + Long.MIN_VALUE < width + Long.MIN_VALUE;
   }
 
   private void add(long start, int end) {

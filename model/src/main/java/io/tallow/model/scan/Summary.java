@@ -21,19 +21,23 @@ public final class Summary {
     };
   }
 
-  /** Becomes that of at least one double. Returns false if their sum is not finite. */
-  public boolean setTo(long[] doubles, int from, int to) {
+  /** Takes the count and the sum of at least one double. Returns false if that is not finite. */
+  public boolean setSum(long[] doubles, int from, int to) {
+    count = to - from;
+    sum = DoubleSumAccumulator.sumOf(doubles, from, to);
+    return Double.isFinite(sum);
+  }
+
+  /** Takes the bounds of at least one double. They mean nothing if one is a NaN. */
+  public void setBounds(long[] doubles, int from, int to) {
     long low = Long.MAX_VALUE;
     long high = Long.MIN_VALUE;
     for (int i = from; i < to; i++) {
       low = Math.min(low, ranked(doubles[i]));
       high = Math.max(high, ranked(doubles[i]));
     }
-    count = to - from;
-    sum = DoubleSumAccumulator.sumOf(doubles, from, to);
     least = ranked(low);
     greatest = ranked(high);
-    return Double.isFinite(sum);
   }
 
   /** Turns a double's bits into a long of the same order, and back. */

@@ -11,6 +11,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,12 +19,16 @@ import java.util.List;
  * DuckDB with the table of a {@link Year}. It takes no line protocol, so its writes are untimed.
  */
 final class DuckDb implements SqlEngine {
-  private final Path folder;
+  /** Each statement costs far more than a request's rows do, so they are gathered first. */
+  private static final long BYTES_IN_A_FILE = 128 << 20;
+
+  private final Path waitingRows;
   private final Endpoint http;
   private final ServerProcess server;
 
   DuckDb(Site site, Path jar) throws IOException {
-    folder = site.folder();
+    Path folder = site.folder();
+    waitingRows = folder.resolve("rows.csv");
     int port = Ports.freeRange(1);
     http = new Endpoint(Database.loopback(port), Database.TIMEOUT);
     List<String> command =
@@ -45,12 +50,26 @@ final class DuckDb implements SqlEngine {
 
   @Override
   public void write(LineBuffer lines) throws IOException {
-    Path file = Files.write(Files.createTempFile(folder, "rows", ".csv"), withoutNames(lines));
+    append(withoutNames(lines));
+  }
+
+  private synchronized void append(byte[] csv) throws IOException {
+    Files.write(waitingRows, csv, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    if (Files.size(waitingRows) >= BYTES_IN_A_FILE) {
+      awaitVisible();
+    }
+  }
+
+  @Override
+  public synchronized void awaitVisible() throws IOException {
+    if (!Files.exists(waitingRows)) {
+      return;
+    }
     run(("INSERT INTO %s SELECT * EXCLUDE (name, time), make_timestamp(time::BIGINT // 1000)"
                 + " FROM read_csv('%s', header = false, all_varchar = true, names = ['name', 'farm', 'turbine', '%s', 'time'])")
-            .formatted(Year.TABLE, file, String.join("', '", Year.FIELDS)))
+            .formatted(Year.TABLE, waitingRows, String.join("', '", Year.FIELDS)))
         .orThrow();
-    Files.delete(file);
+    Files.delete(waitingRows);
   }
 
   /** Every line has every field, and nothing is escaped, so its values alone are CSV. */
@@ -75,11 +94,6 @@ final class DuckDb implements SqlEngine {
     run("CREATE OR REPLACE TABLE %1$s AS FROM %1$s ORDER BY date_trunc('month', time), farm, turbine, time; CHECKPOINT"
             .formatted(Year.TABLE))
         .orThrow();
-  }
-
-  @Override
-  public void awaitVisible() {
-    // An acknowledged write is visible.
   }
 
   @Override

@@ -40,7 +40,8 @@ final class WholeChunks extends ChunkSink {
       int field = columns.bareField(aggregates.get(i).input());
       inputs[i] = field < 0 ? rows : fields[field];
       Aggregate.Function function = aggregates.get(i).function();
-      if (field >= 0 && (function == Aggregate.Function.MIN || function == Aggregate.Function.MAX)) {
+      if (field >= 0
+          && (function == Aggregate.Function.MIN || function == Aggregate.Function.MAX)) {
         needsBounds[field] = true;
       }
     }

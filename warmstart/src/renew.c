@@ -181,7 +181,8 @@ static void renew_start_time(JNIEnv *java) {
     (*java)->ExceptionClear(java); // This JVM lacks the module.
     return;
   }
-  jmethodID get = (*java)->GetStaticMethodID(java, factory, "getRuntimeMXBean", "()Ljava/lang/management/RuntimeMXBean;");
+  jmethodID get =
+      (*java)->GetStaticMethodID(java, factory, "getRuntimeMXBean", "()Ljava/lang/management/RuntimeMXBean;");
   jobject runtime = (*java)->CallStaticObjectMethod(java, factory, get);
   check(java, "the start time");
   struct timespec now;

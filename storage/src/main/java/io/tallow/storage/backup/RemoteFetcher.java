@@ -105,8 +105,8 @@ final class RemoteFetcher {
 
   /** It also counts objects that only a running scan still reads. */
   Unfetched report(Set<Long> databaseIds) {
-    fetches
-        .keySet()
+    fetches.keySet().stream()
+        .filter(region -> region.store().section(Section.REMOTE).length == 0)
         .forEach(region -> region.folder().remote().retain(region.store().liveObjects()));
     return fetches.values().stream()
         .filter(fetch -> databaseIds.contains(fetch.region.schema().databaseId()))

@@ -12,8 +12,10 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Reads those of a region's objects that lie in an archive, and not on the disk nodes (S29). The
@@ -23,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class RemoteObjects {
   private final Loop loop;
   private final Map<ObjectName, Archived.Place> places = new ConcurrentHashMap<>(0);
+  private final AtomicLong bytes = new AtomicLong();
   private volatile String folder = "";
 
   public RemoteObjects(Loop loop) {
@@ -33,20 +36,29 @@ public final class RemoteObjects {
   public RemoteObjects learn(Archived.Remote remote) {
     if (!remote.items().isEmpty()) {
       folder = remote.folder();
-      remote.items().forEach(item -> places.put(item.name(), item.place()));
+      for (Archived.Item item : remote.items()) {
+        bytes.addAndGet(places.put(item.name(), item.place()) == null ? item.place().length() : 0);
+      }
     }
     return this;
   }
 
   /** Call it once a committed manifest says that the disk nodes have these. */
   public void fetched(Collection<ObjectName> names) {
-    names.forEach(places::remove);
+    names.forEach(this::forget);
   }
 
   public void retain(List<ObjectName> live) {
     if (!places.isEmpty()) {
-      places.keySet().retainAll(new HashSet<>(live));
+      Set<ObjectName> dead = new HashSet<>(places.keySet());
+      live.forEach(dead::remove);
+      dead.forEach(this::forget);
     }
+  }
+
+  private void forget(ObjectName name) {
+    Archived.Place place = places.remove(name);
+    bytes.addAndGet(place == null ? 0 : -place.length());
   }
 
   /** Any thread may call it. */
@@ -55,7 +67,7 @@ public final class RemoteObjects {
   }
 
   public long bytes() {
-    return places.values().stream().mapToLong(Archived.Place::length).sum();
+    return bytes.get();
   }
 
   /** Any thread may call it. */

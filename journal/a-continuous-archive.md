@@ -85,8 +85,7 @@ In the simulator, 1,680 checkpoints drawn from 60 seeds of random statements and
 
 ## What remains
 
-- **`restore --attach`, `hand-over` and `local_for`.** A listing is what a manifest's section of remote objects must hold, and `ArchiveImports.Source` already opens a region in place. A round must then record the files that it borrows, and pruning must mark those of all rounds above the floor.
+- `restore --attach` and `hand-over` came [next](serving-from-the-archive.md), and put the copies on the background budget.
 - Each flush writes its region's whole listing, which grows with the history. Page it with the manifest.
-- Copies do not draw on the `BackgroundBudget`, so a first round runs as fast as memory allows.
 - Nothing reads the archive's objects back. A damaged one shows only in a restore.
 - Pins, and the entries since the last round, do not outlive a restart of all nodes.

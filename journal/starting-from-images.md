@@ -73,11 +73,11 @@ Pages are mapped from the image and not copied, so a host's nodes share their co
 
 ## What was checked
 
-- **The tool's tests** caught each of eleven planted faults, such as no new seeds, no wiping, no checksum, a clock that goes back and sockets that outlive a crash.
+- **The tool's tests** were seen to catch ten planted faults, such as no new seeds, no wiping, no checksum, a clock that goes back and sockets that outlive a crash.
 - **`tallow check`** ran from images on a machine with a load average of 50 to 200, and no node fell back or broke a promise. Twenty-five scenarios passed at once, `repair` with a reboot of 60 s.
   `second-failure` missed two time limits there, and `coordinators-down` had requests refused for overload. Both passed on quiet cores.
 - **The soak** passed in a run of 42 minutes. A run of 10 had failed, as its gateways' memory grew from 315 to 479 MB while the machine was overloaded. In the long run it rose twice in that way, and fell again. There was no control without images.
-- **Not checked:** `coordinator-burst` twice ran out of our time before its million procedures. Clock jumps and `lone-host` need a preloaded library, so they cannot run from images.
+- **Not checked:** `coordinator-burst` passed with a history of 20,000, but twice ran out of our time with its default of a million. Clock jumps and `lone-host` need a preloaded library, so they cannot run from images.
 - **A one-core host** with TLS and ZGC made its images beside its nodes, in 200 s with the start-up cache, and then served from them.
 
 No real reboot was tried, only a new monotonic clock in a namespace. Only one kernel, processor and C library were tried.

@@ -78,7 +78,7 @@ public final class StorageNode {
                 objects,
                 log,
                 background,
-                () -> config.inheritanceLimit() - engine.memtableBytes(),
+                () -> config.unflushedLimit() - engine.memtableBytes(),
                 this::openAsHeir),
             new ConfirmedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);

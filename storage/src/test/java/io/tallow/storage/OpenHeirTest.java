@@ -94,7 +94,7 @@ final class OpenHeirTest {
     small.world.runFor(Duration.ofSeconds(10));
 
     assertThat(small.metric("tallow_storage_heir_regions")).isEqualTo(1000);
-    assertThat(small.metric("tallow_storage_heir_regions_open")).isBetween(100.0, 192.0);
+    assertThat(small.metric("tallow_storage_heir_regions_open")).isBetween(200.0, 256.0);
   }
 
   @Test

@@ -42,7 +42,7 @@ final class RebuildTurns {
   /** Small regions go side by side. While the memtables are large, one goes at a time. */
   private void admit(String folder, Turns ofFolder) {
     int most =
-        services.engine().memtableBytes() < services.config().inheritanceLimit() / 2
+        services.engine().memtableBytes() < services.config().unflushedLimit() * 3 / 8
             ? REBUILDS_A_FOLDER
             : 1;
     while (ofFolder.running < most && !ofFolder.waiting.isEmpty()) {

@@ -44,11 +44,6 @@ public record StorageConfig(
     return unflushedLimit + unflushedLimit * REPLAYED_PARTS / UNFLUSHED_PARTS;
   }
 
-  /** What a node holds as an heir gives way to its own rows, and leaves them room to grow. */
-  public long inheritanceLimit() {
-    return unflushedLimit * 3 / 4;
-  }
-
   /** Returns the room for rows that are yet to be passed on to heirs. */
   public long untoldLimit() {
     return unflushedLimit * UNTOLD_PARTS / UNFLUSHED_PARTS;

@@ -120,6 +120,8 @@ public final class Inheritances {
 
   /** Reads as {@link SharedLog#read} does, but from the disks only what is not here. */
   public CompletableFuture<SharedLog.Page> read(long regionId, LogSpan span, int bytes) {
+    // A replay's rows grow with each page, and no write need come meanwhile.
+    giveWay();
     Inheritance inheritance = byRegion.get(regionId);
     // After an accepted loss, the copy may be of a log that the catalog does not know. The next
     // owner would not find its rows.

@@ -103,6 +103,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A lone host's clock is {{ $value | humanizeDuration }} from the time by which rows expire; if it is right, run `tallow clock confirm`"
+      - alert: AlarmsNotDelivered
+        expr: rate(tallow_alertmanager_failures_total[2m]) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot send alarms to an Alertmanager"
       - alert: DiskFilling
         expr: tallow_volume_free_bytes / tallow_volume_bytes < 0.1
         for: 5m

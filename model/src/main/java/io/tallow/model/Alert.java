@@ -16,9 +16,16 @@ public record Alert(long id, long databaseId, String name, Rule rule, boolean pa
    * @param zone the time zone in which it runs
    * @param forNanos how long a row must last before its alarm fires
    * @param key the columns that tell one alarm from another
+   * @param isKeyGiven false if the key was inferred, and so must not merge rows
    */
   @Since(6)
-  public record Rule(String query, String zone, long everyNanos, long forNanos, List<String> key) {}
+  public record Rule(
+      String query,
+      String zone,
+      long everyNanos,
+      long forNanos,
+      List<String> key,
+      boolean isKeyGiven) {}
 
   public Alert withPaused(boolean isPaused) {
     return new Alert(id, databaseId, name, rule, isPaused);

@@ -2,14 +2,17 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What alerts do, and that no fault resolves or hides an alarm (S31). */
 class AlertsTest extends SqlStage {
@@ -30,7 +33,9 @@ class AlertsTest extends SqlStage {
     stage.cluster.addNode("gateway-3", Role.GATEWAY, "host-gateway-3");
     run("CREATE TABLE t (farm TEXT, time TIMESTAMPTZ, oil BIGINT, PRIMARY KEY (farm, time))");
     manager.watch(alarm -> {
-      if (!manager.fires(alarm) && alarm.labels().get("alertname").equals("hot")) {
+      // A wrong clock may put a resolution minutes ahead.
+      if (alarm.endsAt() < stage.world.wallNanos() + Duration.ofHours(1).toNanos()
+          && alarm.labels().get("alertname").equals("hot")) {
         resolved.add(alarm);
       }
     });
@@ -143,6 +148,36 @@ class AlertsTest extends SqlStage {
   }
 
   @Test
+  void anAlarmThatACutOffGatewayRepeatedUntilItDiedIsResolved() {
+    fire();
+    Machine cutOff = evaluators().getFirst();
+    stage.cluster.machines().stream()
+        .filter(other -> !other.equals(cutOff))
+        .forEach(other -> stage.world.links().cutBothWays(cutOff.address(), other.address()));
+    pass(10);
+    oil("a", 10);
+    pass(60);
+    assertThat(manager.firing("hot")).hasSize(1);
+    stage.killForAWhile(cutOff, Duration.ofSeconds(1));
+    stage.world.links().heal();
+    pass(40);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void aGatewayThatMissedANewDefinitionLeavesItsAlarmsAlone() {
+    fire();
+    Machine behind = evaluators().getFirst();
+    stage.world.links().allowRelays(false);
+    stage.cut(List.of(behind), Role.COORDINATOR);
+    run("CREATE OR REPLACE ALERT hot EVERY '1 second' AS " + HOT.replace("80", "50"));
+    oil("b", 60);
+    pass(100);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a", "b");
+    assertThat(resolved).isEmpty();
+  }
+
+  @Test
   void restartsDoNotDelayAPendingAlarm() {
     run("CREATE ALERT hot EVERY '1 second' FOR '1 minute' AS " + HOT);
     oil("a", 90);
@@ -155,7 +190,7 @@ class AlertsTest extends SqlStage {
   @Test
   void aWrongClockResolvesNothing() {
     fire();
-    evaluators().getFirst().shiftWallClock(Duration.ofDays(3));
+    evaluators().getFirst().shiftWallClock(Duration.ofMinutes(10));
     pass(60);
     assertThat(resolved).isEmpty();
   }
@@ -200,6 +235,48 @@ class AlertsTest extends SqlStage {
     pass(3);
     assertThat(manager.firing("hot")).isEmpty();
     assertThat(stage.state().catalog().alerts()).isEmpty();
+  }
+
+  @Test
+  void anInferredKeyHidesNoRow() {
+    run(
+        "CREATE TABLE n (farm TEXT, turbine INT, time TIMESTAMPTZ, PRIMARY KEY (farm, turbine, time))",
+        "INSERT INTO n VALUES ('a', 1, now()), ('a', 2, now())",
+        "CREATE ALERT tags EVERY '1 second' AS SELECT farm, turbine FROM n",
+        "CREATE ALERT merged EVERY '1 second' KEY (farm) AS SELECT farm, turbine FROM n",
+        "CREATE ALERT unclear EVERY '1 second' AS SELECT farm, turbine + 1 AS next FROM n");
+    pass(3);
+    assertThat(manager.firing("tags", "turbine")).containsExactly("1", "2");
+    assertThat(manager.firing("merged")).hasSize(1);
+    assertThat(manager.firing(FAILING, "alert")).containsExactly("unclear", "unclear");
+  }
+
+  @Test
+  void aSiteThatHasHandedOverLeavesItsAlarmsToTheNext(@TempDir Path folder) {
+    run("CREATE ALERT hot EVERY '1 second' AS " + HOT.replace("5 minutes", "40 seconds"));
+    var _ = StageArchive.start(stage, folder);
+    oil("a", 90);
+    pass(3);
+    assertThat(stage.run(new Operation.HandOver()).failure()).isNull();
+    pass(80);
+    assertThat(manager.firing("hot")).hasSize(1);
+    long number = stage.state().archive().handOver().number();
+    assertThat(stage.run(new Operation.CancelHandOver(number)).failure()).isNull();
+    pass(40);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void fullDisksThatEmptyTheWindowResolveNothing() {
+    run("CREATE ALERT hot EVERY '1 second' AS " + HOT.replace("5 minutes", "20 seconds"));
+    oil("a", 90);
+    pass(3);
+    fillDisks();
+    pass(60);
+    assertThat(manager.firing("hot")).hasSize(1);
+    assertThat(manager.firing(FAILING).getFirst().annotations().get("error"))
+        .contains("writes fail");
+    assertThat(resolved).isEmpty();
   }
 
   @Test

@@ -45,6 +45,8 @@ enum Invariant {
   A_BACKUP_IS_ONE_MOMENT,
   /** Once a hand-over is complete, no node logs a write (S30). */
   A_HAND_OVER_LOSES_NOTHING,
+  /** An alarm is resolved only after its row has gone, and in the end it matches its row (S31). */
+  ALARMS_FOLLOW_ROWS,
   /** A copy of the coordinators probes none of the original's nodes, and routes to none (S17). */
   A_COPY_KEEPS_APART,
 

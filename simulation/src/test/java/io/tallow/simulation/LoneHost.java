@@ -17,12 +17,17 @@ class LoneHost extends SqlStage {
   static final Duration YEAR = Duration.ofDays(365);
 
   LoneHost(long seed) {
+    this(seed, false);
+  }
+
+  LoneHost(long seed, boolean runsAlerts) {
     super(
         new Stage(
             seed,
             Duration.ofSeconds(3),
             cluster -> {
               cluster.putOnOneHost();
+              cluster.runsAlerts = runsAlerts;
               if (seed % 2 == 0) {
                 cluster.keepOneCoordinator();
               }

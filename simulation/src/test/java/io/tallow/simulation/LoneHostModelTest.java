@@ -51,7 +51,7 @@ final class LoneHostModelTest {
     private long everExpiredBefore = Long.MIN_VALUE;
 
     Run(long seed) {
-      super(seed);
+      super(seed, seed % 3 == 0);
       random = new Random(seed);
       start = Instant.EPOCH.plusNanos(stage.world.wallNanos());
     }
@@ -60,6 +60,9 @@ final class LoneHostModelTest {
       var archive = StageArchive.start(stage, folder);
       run(tableWithTtl(ttlDays + " days"));
       write(-25, 0);
+      if (stage.cluster.runsAlerts) {
+        run("CREATE ALERT present EVERY '1 second' KEY (n) AS SELECT n FROM t");
+      }
       for (int step = 0; step < STEPS; step++) {
         step();
         expire();
@@ -72,6 +75,9 @@ final class LoneHostModelTest {
             .as("InfluxQL after %s", steps)
             .map(List::getLast)
             .isEqualTo(List.copyOf(live));
+        if (stage.cluster.runsAlerts) {
+          awaitAlarms(stage, client, live.stream().map(Object::toString).toList(), steps);
+        }
         if (onlyInView != null) {
           Set<Long> buckets = new TreeSet<>(onlyInView);
           buckets.addAll(live);

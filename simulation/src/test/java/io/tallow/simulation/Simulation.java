@@ -4,6 +4,7 @@ import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Links;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
@@ -32,6 +33,9 @@ final class Simulation {
   /** From here on the cell has a deputy, and some faults aim at it. */
   static final long FIRST_SEED_WITH_DEPUTIES = 1_000_000_001;
 
+  /** From here on there are three gateways, which run an alert. */
+  static final long FIRST_SEED_WITH_ALERTS = 10_000_000_001L;
+
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
 
   final World world;
@@ -45,6 +49,7 @@ final class Simulation {
   private final Links.Observer replyChecks;
   private final LookAlikes lookAlikes;
   final List<SqlTenant> tenants = new ArrayList<>();
+  private final List<AlarmTenant> alarms = new ArrayList<>();
   private final long seed;
   private Runnable commitWatcher = () -> {};
   private boolean loaded = true;
@@ -83,6 +88,10 @@ final class Simulation {
       var sql = new TextClient(world, cluster);
       for (String database : List.of("east", "west", "coast")) {
         tenants.add(new SqlTenant(world, violations, sql, database));
+      }
+      if (seed >= FIRST_SEED_WITH_ALERTS) {
+        cluster.runsAlerts = true;
+        alarms.add(new AlarmTenant(world, violations, cluster, sql));
       }
     }
     var usualChecks = new ReplyChecks(violations);
@@ -140,6 +149,7 @@ final class Simulation {
       repeat(200, tenant::changeIfIdle);
       repeat(400, tenant::glance);
     }
+    alarms.forEach(tenant -> repeat(300, tenant::changeIfIdle));
   }
 
   /** Ends the load and the faults. */
@@ -158,6 +168,11 @@ final class Simulation {
     operator.createTables();
     awaitAnswers();
     awaitTenants(SqlTenant::createTables);
+    for (AlarmTenant tenant : alarms) {
+      cluster.addNode("gateway-3", Role.GATEWAY, "host-3");
+      tenant.create();
+      world.runUntil(tenant::isIdle, RECOVERY_LIMIT);
+    }
 
     repeat(
         80,
@@ -184,6 +199,10 @@ final class Simulation {
     cluster.machines().forEach(cluster::bootIfDown);
     awaitRecovery();
     operator.checkCatalog();
+    for (AlarmTenant tenant : alarms) {
+      boolean settles = world.runUntil(tenant::isSettled, RECOVERY_LIMIT.multipliedBy(2));
+      violations.check(Invariant.ALARMS_FOLLOW_ROWS, settles, tenant::toString);
+    }
     violations.throwFirst();
     return summary();
   }

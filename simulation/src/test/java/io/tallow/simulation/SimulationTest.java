@@ -44,6 +44,12 @@ final class SimulationTest {
   }
 
   @Test
+  void theyHoldWithAlertsToo() {
+    long first = Simulation.FIRST_SEED_WITH_ALERTS;
+    assertThat(failuresOf(seeds(first + "-" + (first + 19)))).isEmpty();
+  }
+
+  @Test
   void aSeedWithSqlReproducesItsRun() {
     Simulation.Summary first = new Simulation(Simulation.FIRST_SEED_WITH_SQL).run();
 

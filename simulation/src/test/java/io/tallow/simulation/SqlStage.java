@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.Role;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 
 /** An idle simulated cluster with one database, for tests that are told in SQL. */
@@ -41,6 +42,26 @@ abstract class SqlStage {
     TextClient.Answer answer = client.decide(DATABASE, query);
     assertThat(answer.error()).as(query).isEmpty();
     return answer.rows().rows();
+  }
+
+  /** One value of each key of the alarms that a database's alerts have now, in order. */
+  private static List<String> alarmsOf(TextClient client) {
+    return client
+        .decide(DATABASE, "SELECT key FROM system.alerts WHERE database = 'south' ORDER BY 1")
+        .rows()
+        .rows()
+        .stream()
+        .map(row -> String.valueOf(row.getFirst()).replaceAll(".*:\"|\"}", ""))
+        .toList();
+  }
+
+  /** After a fault, an alarm outlasts its row by half a minute. */
+  static void awaitAlarms(Stage stage, TextClient client, Collection<String> keys, Object after) {
+    List<String> expected = keys.stream().distinct().sorted().toList();
+    for (int tries = 0; tries < 90 && !alarmsOf(client).equals(expected); tries++) {
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(alarmsOf(client)).as("the alarms after %s", after).isEqualTo(expected);
   }
 
   final long count(String from) {

@@ -68,6 +68,7 @@ final class WritePathsTest {
     private final Random faults;
     private final Instant start;
     private final boolean hasView;
+    private final boolean hasAlert;
 
     /** Whether a shorter TTL only hides rows, and a drop can be undone. */
     private final boolean hasWindow;
@@ -84,7 +85,8 @@ final class WritePathsTest {
     private long values;
 
     Run(long seed) {
-      stage = new Stage(seed);
+      hasAlert = seed % 3 == 0;
+      stage = new Stage(seed, null, cluster -> cluster.runsAlerts = hasAlert);
       stage.stopLoad();
       client = new TextClient(stage.world, stage.cluster);
       random = new Random(new Random(seed).nextLong());
@@ -115,6 +117,9 @@ final class WritePathsTest {
       if (hasView) {
         run(
             "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('hour', time) AS time, k, max(a) AS a, max(b) AS b, max(c) AS c FROM t GROUP BY 1, 2");
+      }
+      if (hasAlert) {
+        run("CREATE ALERT present EVERY '1 second' KEY (k) AS SELECT k FROM t");
       }
       var archive =
           StageArchive.start(stage, backup.resolveSibling(backup.getFileName() + "-archive"));
@@ -351,6 +356,15 @@ final class WritePathsTest {
       Map<Key, Map<String, Long>> visible = new HashMap<>(rows);
       visible.keySet().removeIf(key -> key.daysOld() > ttlDays);
       compare(database, "t", visible);
+      if (hasAlert && database.equals(DATABASE)) {
+        SqlStage.awaitAlarms(
+            stage, client, visible.keySet().stream().map(Key::tag).toList(), history());
+      } else if (hasAlert) {
+        assertThat(client.decide(database, "SHOW ALERTS").rows().rows())
+            .map(row -> row.subList(0, 2))
+            .as("a copy's alert is paused")
+            .containsExactly(List.of("present", 1L));
+      }
       if (hasView) {
         Map<Key, Map<String, Long>> counted = new HashMap<>(expired);
         counted.putAll(rows);

@@ -39,6 +39,35 @@ class ConsoleTest extends ConsoleOnCluster {
   private static final String SLOW_ONES =
       "SELECT id FROM system.queries WHERE statement LIKE 'SELECT count%'";
 
+  @Test
+  void listsATenantsOwnAlarmsWhichOutliveTheirAuthorsToken() throws IOException {
+    for (String database : List.of("watched", "unseen")) {
+      root.execute(null, "CREATE DATABASE " + database);
+      root.store(database, "t,farm=" + MARKUP.replace(" ", "\\ ").replace("=", "\\=") + " oil=90");
+      cluster
+          .client(cluster.createToken("author-" + database, database, "admin"))
+          .execute(database, "CREATE ALERT hot EVERY '1 second' AS SELECT farm, oil FROM t");
+    }
+    root.post("/admin/tokens/drop?name=author-watched", new byte[0]).orThrow();
+    String reader = cluster.createToken("watcher", "watched", "read");
+    assertThat(cluster.client(reader).sql("watched", "DROP ALERT hot").status()).isEqualTo(403);
+    assertThat(cluster.client(reader).sql("watched", "SHOW ALERTS FROM unseen").status())
+        .isEqualTo(403);
+    root.store("watched", "t,farm=later oil=91");
+
+    signIn(reader);
+    page.open("Alerts");
+    page.awaitText("#alerts", "farm=" + MARKUP);
+    page.awaitText("#alerts", "farm=later");
+    assertThat(page.text("#alerts"))
+        .contains("firing", "oil=90", "--alertmanager")
+        .doesNotContain("unseen");
+    root.execute(null, "DROP DATABASE unseen");
+    root.execute("watched", "DROP ALERT hot");
+    page.awaitText("#alerts", "No alarm");
+    root.execute(null, "DROP DATABASE watched");
+  }
+
   @BeforeAll
   void startAndFill(@TempDir Path folder) throws Exception {
     start(new ClusterShape(1, 1, 1, 1, 1), folder);

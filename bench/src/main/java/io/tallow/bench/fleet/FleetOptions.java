@@ -131,6 +131,9 @@ public final class FleetOptions {
           "Give each table a ten-minute rollup: the mean, least, greatest and deviation of its fields.")
   public boolean rollups;
 
+  @Option(names = "--alerts", description = "Run this many alerts, each over a farm every 5 s.")
+  public int alerts;
+
   @Option(
       names = "--archive",
       paramLabel = "FOLDER",

@@ -112,6 +112,7 @@ public final class FleetRun implements AutoCloseable {
     Parallel.forEach(
         probes, 8, probe -> probe.findFarmNames(view.countRegions(probe.tenant(), fleet.tables())));
     preload();
+    alerts().create();
     if (options.archive != null) {
       long began = Clock.now();
       archive.start(options.archive);
@@ -195,8 +196,23 @@ public final class FleetRun implements AutoCloseable {
       // What was measured up to here is still worth a report.
       load.measurements.problem(failure);
     }
+    checkAlerts();
     if (options.archive != null) {
       say("the archive was at most %d s behind", archive.mostLagSeconds());
+    }
+  }
+
+  private FarmAlerts alerts() {
+    return new FarmAlerts(load, load.fleet, options.alerts);
+  }
+
+  private void checkAlerts() {
+    try {
+      if (options.alerts > 0) {
+        alerts().check();
+      }
+    } catch (IOException failure) {
+      load.measurements.problem(failure);
     }
   }
 

@@ -76,6 +76,11 @@ public final class PrivateNetwork implements AutoCloseable {
     return line;
   }
 
+  /** Where nodes reach the checker. No fault cuts that path. */
+  public static String ownAddress() {
+    return isEntered() ? SUBNET + "1" : "127.0.0.1";
+  }
+
   static String address(Node node) {
     return SUBNET + (node.slot() + 2);
   }

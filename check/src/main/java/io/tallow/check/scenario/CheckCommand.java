@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       Truncations.class,
       Overlaps.class,
       ControlRoom.class,
+      Alarms.class,
       PendingLimits.class,
       LostRegion.class,
       CoordinatorBurst.class,

@@ -211,7 +211,8 @@ public sealed interface Restore extends Task {
               claimFor(context, attach, folder, found.point()));
       List<Change> changes = new ArrayList<>(List.of(new Change.DatabaseSet(made)));
       changes.addAll(
-          new RestoredAlerts(context, header, false).of(List.of(member), made.id(), made.id() + 1));
+          new RestoredAlerts(context, header, attach && database.equals(wanted))
+              .of(List.of(member), made.id(), made.id() + 1));
       return context.next(firstStep(job, ttl), changes);
     }
   }

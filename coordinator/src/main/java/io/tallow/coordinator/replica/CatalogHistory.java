@@ -83,7 +83,11 @@ public final class CatalogHistory {
     return state.nodes(Role.GATEWAY).stream().map(node -> node.identity().address()).toList();
   }
 
+  /** A site that has handed over gets no more rows, and would resolve the next site's alarms. */
   private @Nullable List<CatalogDelta.Evaluator> evaluators() {
+    if (state.isHandedOver() && !state.catalog().alerts().isEmpty()) {
+      return List.of();
+    }
     return state.catalog().alerts().isEmpty()
         ? null
         : state.nodes(Role.GATEWAY).stream()

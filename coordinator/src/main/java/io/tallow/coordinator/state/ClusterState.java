@@ -174,6 +174,11 @@ public final class ClusterState {
     new Transition(this, observer).apply(change);
   }
 
+  /** Whether it takes no more rows, because another site takes its place (S30). */
+  public boolean isHandedOver() {
+    return archive != null && archive.refusesWrites();
+  }
+
   /** How many changes have been applied. It orders commands and catalogs (S2). */
   public long index() {
     return index;

@@ -117,7 +117,13 @@ final class Transition {
         passOnUnclaimed(c.id());
       }
       case Change.CheckpointTaken _ -> {}
-      case Change.ArchiveSet c -> state.put(c.archive());
+      case Change.ArchiveSet c -> {
+        boolean wasHandedOver = state.isHandedOver();
+        state.put(c.archive());
+        if (wasHandedOver != state.isHandedOver() && !catalog.alerts().isEmpty()) {
+          observer.published(ClusterState.EVALUATORS_ID);
+        }
+      }
       case Change.CorrectionBegun c -> state.useId(c.id());
       case Change.CorrectionCounted c ->
           catalog.put(catalog.table(c.tableId()).countingCorrection(c.passedOverAt()));

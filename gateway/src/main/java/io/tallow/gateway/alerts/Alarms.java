@@ -8,13 +8,17 @@ import io.tallow.wire.AlertRequest.AlarmState;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +44,7 @@ final class Alarms {
    * What alarms need of their gateway.
    *
    * @param life how long an Alertmanager keeps one that is not repeated
+   * @param clusterTime which a lone host's clock may be behind
    * @param memory opens a reservation for one alarm
    * @param history takes an entry, or says that it has no room
    */
@@ -47,6 +52,7 @@ final class Alarms {
       Loop loop,
       Notifier notifier,
       Duration life,
+      LongSupplier clusterTime,
       Supplier<Reservation> memory,
       Predicate<History.Entry> history) {}
 
@@ -65,6 +71,7 @@ final class Alarms {
 
     long endedAt;
     @Nullable Long recordedAt;
+    History.@Nullable Entry latestEntry;
     @Nullable Notice notice;
 
     /** The Alertmanagers that have had it as firing, and as resolved. */
@@ -74,6 +81,9 @@ final class Alarms {
 
     /** One from the history has been raised by another gateway. */
     boolean isInherited;
+
+    /** It is from the history, perhaps of a definition that this gateway has yet to hear of. */
+    boolean isForeign;
 
     Alarm(String key, long since) {
       this.key = key;
@@ -95,6 +105,14 @@ final class Alarms {
   private final String alert;
   private final Map<String, Alarm> byKey = new LinkedHashMap<>();
   private long repeatedAt;
+
+  /**
+   * What had lately been resolved when this gateway began. A gateway that was cut off may have gone
+   * on repeating such an alarm until it died, so each is resolved once more.
+   */
+  private final Map<String, History.Entry> bygones = new LinkedHashMap<>();
+
+  private @Nullable Long bygonesDueAt;
 
   Alarms(Setting setting, String database, String alert) {
     this.setting = setting;
@@ -139,6 +157,8 @@ final class Alarms {
     }
     alarm.doubted = false;
     alarm.missingSince = null;
+    alarm.isForeign = false;
+    alarm.since = Math.min(alarm.since, time);
     alarm.describe(details);
     if (alarm.state == History.State.PENDING && (forNanos == 0 || time - alarm.since >= forNanos)) {
       raise(alarm, time);
@@ -163,11 +183,20 @@ final class Alarms {
     sendFiring(alarm, time, true);
   }
 
+  /** The latest entry of some open alarm that a result lacks, if there is one. */
+  Optional<History.Entry> entryOfOneNotIn(Set<String> keys) {
+    return byKey.values().stream()
+        .filter(alarm -> alarm.state != History.State.RESOLVED && !keys.contains(alarm.key))
+        .flatMap(alarm -> Stream.ofNullable(alarm.latestEntry))
+        .findFirst();
+  }
+
   /** Takes the keys of a whole result that is fresh, and ends the alarms that it lacks. */
   void endAllBut(Set<String> keys, long time) {
+    reviveBygones(keys);
     for (Iterator<Alarm> each = byKey.values().iterator(); each.hasNext(); ) {
       Alarm alarm = each.next();
-      if (keys.contains(alarm.key)) {
+      if (keys.contains(alarm.key) || alarm.isForeign) {
         continue;
       }
       alarm.missingSince = alarm.missingSince == null ? now() : alarm.missingSince;
@@ -184,8 +213,38 @@ final class Alarms {
     }
   }
 
+  private void reviveBygones(Set<String> keys) {
+    if (bygonesDueAt == null || now() - bygonesDueAt < 0) {
+      return;
+    }
+    try {
+      for (History.Entry entry : bygones.values()) {
+        if (!keys.contains(entry.key()) && !byKey.containsKey(entry.key())) {
+          Alarm alarm = admit(entry.key(), "{}", entry.since());
+          alarm.state = History.State.RESOLVED;
+          alarm.isInherited = true;
+          alarm.recordedAt = now();
+        }
+      }
+    } catch (TallowException full) {
+      // The memory is better spent on alarms that fire.
+    }
+    bygones.clear();
+    bygonesDueAt = null;
+  }
+
+  /** Says that the definition is no older than any entry that has been taken up. */
+  void confirmDefinition() {
+    byKey.values().forEach(alarm -> alarm.isForeign = false);
+    if (bygonesDueAt == null && !bygones.isEmpty()) {
+      bygonesDueAt = now() + HOLD_NANOS;
+    }
+  }
+
   /** For an alert that was dropped or paused. Call it until none is left. */
   void endAll(long time) {
+    bygones.clear();
+    confirmDefinition();
     byKey.values().forEach(alarm -> alarm.doubted = false);
     endAllBut(Set.of(), time);
   }
@@ -198,13 +257,14 @@ final class Alarms {
     }
     // An alarm that came and went while no Alertmanager answered is still raised first.
     if (alarm.isRaised()) {
-      send(alarm, time, FRESH_NANOS, alarm.resolved, true);
+      setting.notifier().sendOnce(notice(alarm, time, FRESH_NANOS, alarm.resolved));
     }
   }
 
   /** Says that a run has failed or is overdue, so that its next result may lack rows. */
   void doubt() {
     byKey.values().forEach(alarm -> alarm.doubted = true);
+    bygonesDueAt = bygonesDueAt == null ? null : now() + HOLD_NANOS;
   }
 
   /** After a failed run, no row counts as missing. */
@@ -258,7 +318,15 @@ final class Alarms {
    * Compares with the history's open alarms, apart from those with entries that it may have lacked.
    * The first reading also gives alarms their earlier start, so that a restart delays none.
    */
-  void takeUp(Map<String, History.Entry> open, Predicate<String> isUnsettled, boolean isFirst) {
+  void takeUp(Collection<History.Entry> latest, Predicate<String> isUnsettled, boolean isFirst) {
+    Map<String, History.Entry> open = new LinkedHashMap<>();
+    for (History.Entry entry : latest) {
+      if (entry.state() != History.State.RESOLVED) {
+        open.put(entry.key(), entry);
+      } else if (isFirst) {
+        bygones.put(entry.key(), entry);
+      }
+    }
     for (Alarm alarm : byKey.values()) {
       History.Entry entry = open.get(alarm.key);
       if (alarm.state == History.State.RESOLVED) {
@@ -283,6 +351,8 @@ final class Alarms {
         Alarm alarm = admit(entry.key(), entry.details(), entry.since());
         alarm.state = entry.state();
         alarm.doubted = true;
+        alarm.isForeign = true;
+        alarm.latestEntry = entry;
         alarm.isInherited = entry.state() == History.State.FIRING;
         // The entry may be nearly as old as the history is read.
         alarm.recordedAt = now() - History.RENEWAL.toNanos() + REPEAT_NANOS;
@@ -303,6 +373,7 @@ final class Alarms {
   void close() {
     byKey.values().forEach(Alarms::forget);
     byKey.clear();
+    bygones.clear();
   }
 
   List<AlarmState> states() {
@@ -315,21 +386,24 @@ final class Alarms {
   }
 
   private void sendFiring(Alarm alarm, long time, boolean isNews) {
-    send(alarm, time + setting.life().toNanos(), 2 * REPEAT_NANOS, alarm.raised, isNews);
+    long endsAt = Math.max(time, setting.clusterTime().getAsLong()) + setting.life().toNanos();
+    setting.notifier().send(notice(alarm, endsAt, 2 * REPEAT_NANOS, alarm.raised), isNews);
   }
 
-  private void send(Alarm alarm, long endsAt, long withinNanos, BitSet takers, boolean isNews) {
+  /** It takes the place of the alarm's earlier one. */
+  private Notice notice(Alarm alarm, long endsAt, long withinNanos, BitSet takers) {
     var subject = new Notice.Subject(database, alert, alarm.key);
     if (alarm.notice != null) {
       alarm.notice.withdraw();
     }
     alarm.notice =
         new Notice(subject, alarm.details, alarm.since, endsAt, now() + withinNanos, takers);
-    setting.notifier().send(alarm.notice, isNews);
+    return alarm.notice;
   }
 
   private void record(Alarm alarm, History.State state, long time) {
     var entry = new History.Entry(alert, alarm.key, time, state, alarm.since, alarm.details);
+    alarm.latestEntry = entry;
     alarm.recordedAt = setting.history().test(entry) ? now() : null;
   }
 

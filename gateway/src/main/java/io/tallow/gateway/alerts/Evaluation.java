@@ -9,9 +9,11 @@ import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.AlertRequest.AlertState;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one alert on this gateway. Its runs fall on fixed moments of the clock, so that its
  * evaluators see the same rows and write the same history.
  */
-final class Evaluation {
+final class Evaluation implements History.Follower {
   /** The name of the alarm that a failing alert raises. */
   private static final String FAILING = "TallowAlertFailing";
 
@@ -80,7 +82,13 @@ final class Evaluation {
     phase = Rota.hash(database, name);
     alarms =
         new Alarms(
-            new Alarms.Setting(loop, notifier, LIFE, () -> memory.open(database), history::add),
+            new Alarms.Setting(
+                loop,
+                notifier,
+                LIFE,
+                router::expiryNanos,
+                () -> memory.open(database),
+                history::add),
             database,
             name);
     // It must be raised when there is no memory left for alarms, and it is only one.
@@ -88,14 +96,22 @@ final class Evaluation {
     ownAlarm =
         new Alarms(
             new Alarms.Setting(
-                loop, notifier, LIFE_OF_A_FAILURE, () -> unlimited.open(database), _ -> true),
+                loop,
+                notifier,
+                LIFE_OF_A_FAILURE,
+                router::expiryNanos,
+                () -> unlimited.open(database),
+                _ -> true),
             database,
             FAILING);
-    history.follow(name, this::takeUp);
   }
 
   /** Starts or goes on under this definition. Its alarms stay until a run finds otherwise. */
   void follow(Alert next) {
+    if (alert == null) {
+      hasReadHistory = false;
+      history.follow(name, this);
+    }
     if (!next.equals(alert)) {
       alert = next;
       Duration spread = Duration.ofNanos(Math.floorMod(phase, Duration.ofSeconds(1).toNanos()));
@@ -110,17 +126,16 @@ final class Evaluation {
     failures = 0;
     turn++;
     timer.cancel();
+    history.unfollow(name);
   }
 
   /** Leaves its alarms to other gateways. */
   void standDown() {
     retire();
     alarms.close();
-    hasReadHistory = true;
-    history.unfollow(name);
   }
 
-  /** Call it every second. Gives false once it has nothing left to do, and is then closed. */
+  /** Call it every second. Gives false once it has nothing left to do. */
   boolean tick() {
     long time = router.checkedWallNanos();
     for (Alarms each : List.of(alarms, ownAlarm)) {
@@ -131,11 +146,7 @@ final class Evaluation {
       // A run repeats them sooner, when it knows that they still hold.
       each.repeat(time, Alarms.REPEAT_NANOS + FIRST_RUN_WITHIN.toNanos());
     }
-    if (alert == null && alarms.isEmpty() && ownAlarm.isEmpty()) {
-      history.unfollow(name);
-      return false;
-    }
-    return true;
+    return alert != null || !alarms.isEmpty() || !ownAlarm.isEmpty();
   }
 
   @Nullable AlertState state() {
@@ -151,8 +162,14 @@ final class Evaluation {
             alarms.states());
   }
 
-  private void takeUp(Map<String, History.Entry> open, Predicate<String> isUnsettled) {
-    alarms.takeUp(open, isUnsettled, !hasReadHistory);
+  @Override
+  public void catalogConfirmed() {
+    alarms.confirmDefinition();
+  }
+
+  @Override
+  public void takeUp(Collection<History.Entry> latest, Predicate<String> isUnsettled) {
+    alarms.takeUp(latest, isUnsettled, !hasReadHistory);
     hasReadHistory = true;
   }
 
@@ -180,11 +197,20 @@ final class Evaluation {
     history
         .sql()
         .query(current.rule().query(), current.rule().zone(), findings)
+        .thenCompose(_ -> requireWritesToEndAny(findings))
         .whenComplete((_, failure) -> {
           if (own == turn) {
             ended(current, findings, time, loop.nanoTime() - due > OVERDUE_NANOS, failure);
           }
         });
+  }
+
+  /** While disks are full, queries still work, and their windows run empty. */
+  private CompletableFuture<?> requireWritesToEndAny(Findings findings) {
+    History.Entry entry = alarms.entryOfOneNotIn(findings.rows().keySet()).orElse(null);
+    return entry == null
+        ? CompletableFuture.completedFuture(findings)
+        : history.requireWrites(entry);
   }
 
   private void ended(

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one run, as the details of alarms by their keys. */
 final class Findings implements AlertSql.Reader {
@@ -23,7 +24,9 @@ final class Findings implements AlertSql.Reader {
   private final ZoneId zone;
   private final Map<String, String> rows = new LinkedHashMap<>();
   private long values;
-  private boolean hasLongKey;
+
+  /** Why a row has no alarm. The run fails for that, once it has read the others. */
+  private @Nullable TallowException hidden;
 
   Findings(Alert.Rule rule) {
     this.rule = rule;
@@ -57,15 +60,15 @@ final class Findings implements AlertSql.Reader {
       }
       add(Labels.write(key), details);
     }
-    if (page.last() && hasLongKey) {
-      throw pastLimit("a row's key is longer than " + LONGEST_KEY + " characters");
+    if (page.last() && hidden != null) {
+      throw hidden;
     }
     return values;
   }
 
   private void add(String key, Map<String, String> details) {
     if (key.length() > LONGEST_KEY) {
-      hasLongKey = true;
+      hidden = pastLimit("a row's key is longer than " + LONGEST_KEY + " characters");
     } else if (!rows.containsKey(key)) {
       if (rows.size() == MOST_ALARMS) {
         throw pastLimit("the result has more than " + MOST_ALARMS + " keys; group its rows");
@@ -73,6 +76,13 @@ final class Findings implements AlertSql.Reader {
       String text = Labels.write(details);
       rows.put(key, text);
       values += valuesOf(key, text);
+    } else if (!rule.isKeyGiven() && hidden == null) {
+      hidden =
+          new TallowException(
+              ErrorCode.CARDINALITY_VIOLATION,
+              "several rows have the key "
+                  + key
+                  + "; say with KEY which columns tell alarms apart");
     }
   }
 

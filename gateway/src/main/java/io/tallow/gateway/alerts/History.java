@@ -2,10 +2,12 @@ package io.tallow.gateway.alerts;
 
 import static io.tallow.model.expression.ValueType.TEXT;
 import static io.tallow.model.expression.ValueType.TIMESTAMP;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Values;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.sql.api.Argument;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,9 +52,10 @@ final class History {
 
   private static final String READ =
       """
-      SELECT name, key, last(state, time), last(since, time), last(details, time)
-      FROM tallow_alert_history WHERE time > now() - INTERVAL '2 days'
-      GROUP BY 1, 2 HAVING last(state, time) IN ('pending', 'firing')\
+      SELECT name, key, last(state, time), last(since, time), last(details, time), max(time)
+      FROM tallow_alert_history WHERE time BETWEEN now() - INTERVAL '2 days' AND now() + INTERVAL '1 minute'
+      GROUP BY 1, 2 HAVING last(state, time) IN ('pending', 'firing')
+        OR last(state, time) = 'resolved' AND max(time) > now() - INTERVAL '1 hour'\
       """;
 
   private static final String INSERT =
@@ -61,6 +65,7 @@ final class History {
   private static final Duration READ_PERIOD = Duration.ofSeconds(30);
 
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+  private static final Duration OLDEST_ENTRY = Duration.ofDays(3);
   private static final int BATCH_ENTRIES = 200;
   private static final int BATCH_CHARACTERS = 256 << 10;
   private static final int BYTES_OF_AN_ENTRY = 256;
@@ -75,9 +80,13 @@ final class History {
 
   record Entry(String alert, String key, long time, State state, long since, String details) {}
 
-  /** Takes the open alarms of one alert, and says for which keys that may be out of date. */
+  /** One alert's evaluation. */
   interface Follower {
-    void takeUp(Map<String, Entry> open, Predicate<String> isUnsettled);
+    /** Takes its open and lately resolved alarms, and for which keys that may be out of date. */
+    void takeUp(Collection<Entry> latest, Predicate<String> isUnsettled);
+
+    /** Hears that the catalog is now no older than what it has taken up. */
+    void catalogConfirmed();
   }
 
   private record Waiting(Entry entry, Reservation memory) {}
@@ -149,6 +158,21 @@ final class History {
     return true;
   }
 
+  /** Writes an entry again, and fails if the database takes no writes for now. */
+  CompletableFuture<?> requireWrites(Entry earlier) {
+    List<Argument> arguments = new ArrayList<>();
+    return sql.change(INSERT + bind(earlier, arguments), arguments)
+        .exceptionally(failure -> {
+          TallowException error = TallowException.of(failure);
+          if (error.code().isTemporary() || error.code() == ErrorCode.CANCELLED) {
+            throw new TallowException(
+                ErrorCode.UNAVAILABLE,
+                "rows may be missing, since writes fail: " + error.getMessage());
+          }
+          return null;
+        });
+  }
+
   /** Its database is gone. */
   void close() {
     closed = true;
@@ -170,8 +194,9 @@ final class History {
         .thenRun(() ->
             followers.forEach((alert, follower) ->
                 follower.takeUp(
-                    open.getOrDefault(alert, Map.of()),
+                    open.getOrDefault(alert, Map.of()).values(),
                     key -> touched.contains(new Name(alert, key)))))
+        .thenCompose(_ -> open.isEmpty() ? completedFuture(true) : confirmCatalog())
         .whenComplete((_, failure) -> {
           unsettled = null;
           readTrouble = troubleOf(failure);
@@ -179,11 +204,20 @@ final class History {
         });
   }
 
+  /** Without the coordinators, the next reading tries again. */
+  private CompletableFuture<Boolean> confirmCatalog() {
+    return sql.router()
+        .mirror()
+        .confirmed()
+        .thenRun(() -> followers.values().forEach(Follower::catalogConfirmed))
+        .handle((_, failure) -> failure == null);
+  }
+
   private long gather(List<ResultColumn> columns, Page page, Map<String, Map<String, Entry>> open) {
     if (!columns.stream()
         .map(ResultColumn::type)
         .toList()
-        .equals(List.of(TEXT, TEXT, TEXT, TIMESTAMP, TEXT))) {
+        .equals(List.of(TEXT, TEXT, TEXT, TIMESTAMP, TEXT, TIMESTAMP))) {
       throw new TallowException(ErrorCode.TYPE_MISMATCH, "its columns have other types");
     }
     for (int row = 0; row < page.size(); row++) {
@@ -192,14 +226,14 @@ final class History {
           && Values.at(TEXT, page.column(1), row) instanceof String key
           && Values.at(TIMESTAMP, page.column(3), row) instanceof Long since
           && Values.at(TEXT, page.column(4), row) instanceof String details
+          && Values.at(TIMESTAMP, page.column(5), row) instanceof Long time
           && key.length() <= Findings.LONGEST_KEY
           && Labels.isWellFormed(key)
           && Labels.isWellFormed(details)) {
-        boolean fires = "firing".equals(Values.at(TEXT, page.column(2), row));
+        State state =
+            State.valueOf(((Vector.Texts) page.column(2)).get(row).toUpperCase(Locale.ROOT));
         open.computeIfAbsent(alert, _ -> new LinkedHashMap<>())
-            .put(
-                key,
-                new Entry(alert, key, 0, fires ? State.FIRING : State.PENDING, since, details));
+            .put(key, new Entry(alert, key, time, state, since, details));
       }
     }
     return open.values().stream()
@@ -227,19 +261,29 @@ final class History {
         .thenCompose(_ -> sql.change(INSERT + String.join(", ", rows), arguments))
         .whenComplete((_, failure) -> {
           writeTrouble = troubleOf(failure);
-          for (int i = 0; failure == null && i < rows.size() && !waiting.isEmpty(); i++) {
+          // A refused row would hold up all others. The next reading finds the open alarms that
+          // lack one.
+          boolean isOver = failure == null || isRefusal(TallowException.of(failure).code());
+          for (int i = 0; isOver && i < rows.size() && !waiting.isEmpty(); i++) {
             waiting.remove().memory().close();
           }
           loop.schedule(failure == null ? Duration.ZERO : PAUSE_AFTER_FAILURE, this::write);
         });
   }
 
+  private static boolean isRefusal(ErrorCode code) {
+    return code.httpStatus() == ErrorCode.INVALID_VALUE.httpStatus() && code != ErrorCode.CANCELLED;
+  }
+
   /** Adds an entry's values, and gives their row of parameters. */
-  private static String bind(Entry entry, List<Argument> arguments) {
+  private String bind(Entry entry, List<Argument> arguments) {
+    // A lone host's clock may be so far behind that its rows would have expired.
+    long clusterTime = sql.router().expiryNanos();
+    long time = clusterTime - entry.time() > OLDEST_ENTRY.toNanos() ? clusterTime : entry.time();
     int first = arguments.size() + 1;
     arguments.add(new Argument(TEXT, entry.alert()));
     arguments.add(new Argument(TEXT, entry.key()));
-    arguments.add(new Argument(TIMESTAMP, Instant.EPOCH.plusNanos(entry.time()).toString()));
+    arguments.add(new Argument(TIMESTAMP, Instant.EPOCH.plusNanos(time).toString()));
     arguments.add(new Argument(TEXT, entry.state().name().toLowerCase(Locale.ROOT)));
     arguments.add(new Argument(TIMESTAMP, Instant.EPOCH.plusNanos(entry.since()).toString()));
     arguments.add(new Argument(TEXT, entry.details()));
@@ -250,7 +294,7 @@ final class History {
 
   private CompletableFuture<?> ensureTable() {
     return sql.router().mirror().current().table(sql.database().name(), TABLE) != null
-        ? CompletableFuture.completedFuture(TABLE)
+        ? completedFuture(TABLE)
         : sql.change(CREATE, List.of());
   }
 

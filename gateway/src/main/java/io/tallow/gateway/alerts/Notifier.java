@@ -20,6 +20,15 @@ final class Notifier {
     outboxes.forEach(outbox -> outbox.add(notice, isNews));
   }
 
+  /** Goes only to those that lack it, since a repeat could end a later alarm of the same key. */
+  void sendOnce(Notice notice) {
+    for (int number = 0; number < outboxes.size(); number++) {
+      if (!notice.takers.get(number)) {
+        outboxes.get(number).add(notice, true);
+      }
+    }
+  }
+
   boolean anyHas(BitSet takers) {
     return outboxes.isEmpty() || !takers.isEmpty();
   }
@@ -41,6 +50,14 @@ final class Notifier {
   }
 
   Stream<Metric> metrics() {
-    return outboxes.stream().flatMap(Outbox::metrics);
+    return Stream.of(
+        Metric.of(
+            "tallow_alertmanager_notices_total",
+            "Alarms and resolutions that Alertmanagers have taken",
+            (double) outboxes.stream().mapToLong(Outbox::sent).sum()),
+        Metric.of(
+            "tallow_alertmanager_failures_total",
+            "Requests to Alertmanagers that failed",
+            (double) outboxes.stream().mapToLong(Outbox::failures).sum()));
   }
 }

@@ -1,15 +1,12 @@
 package io.tallow.gateway.alerts;
 
 import io.tallow.model.TallowException;
-import io.tallow.wire.Metric;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,19 +52,12 @@ final class Outbox {
     return failing;
   }
 
-  Stream<Metric> metrics() {
-    Map<String, String> label = Map.of("alertmanager", target.toString());
-    return Stream.of(
-        new Metric(
-            "tallow_alertmanager_notices_total",
-            "Alarms and resolutions that an Alertmanager has taken",
-            label,
-            (double) sent),
-        new Metric(
-            "tallow_alertmanager_failures_total",
-            "Requests to an Alertmanager that failed",
-            label,
-            (double) failures));
+  long sent() {
+    return sent;
+  }
+
+  long failures() {
+    return failures;
   }
 
   private void send() {

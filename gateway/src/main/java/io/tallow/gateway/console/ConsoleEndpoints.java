@@ -39,6 +39,7 @@ public final class ConsoleEndpoints {
   private static final String CHART_LIBRARY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
   private static final List<String> OWN_FILES =
       List.of(
+          "alerts.js",
           "api.js",
           "archive.js",
           "chart.js",

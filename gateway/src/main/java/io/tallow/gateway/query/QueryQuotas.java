@@ -28,8 +28,8 @@ final class QueryQuotas {
         byDatabase.computeIfAbsent(
             database.id(),
             _ -> new Window(loop, 0, "the database is at its quota of concurrent queries"));
-    // Its one line gets half of a window.
-    window.resize(2L * quota);
+    // Its clients and its alerts have a line each.
+    window.shareOut(quota);
     Job job = statement.job();
     CompletableFuture<T> result =
         window.run(

@@ -1,5 +1,6 @@
 // Switches between views, and asks for a token when one is needed.
 
+import { alertsFeed } from "./alerts.js";
 import { archiveFeed } from "./archive.js";
 import { clusterFeed } from "./cluster.js";
 import { databasesFeed } from "./databases.js";
@@ -18,6 +19,7 @@ import { trafficFeed } from "./traffic.js";
 
 const VIEWS = {
   overview: [clusterFeed, trafficFeed, archiveFeed, latestFailoversFeed],
+  alerts: [statusFeed, alertsFeed],
   failovers: [statusFeed, failoversFeed],
   queries: [statusFeed, queriesFeed],
   tenants: [statusFeed, ...tenantFeeds],

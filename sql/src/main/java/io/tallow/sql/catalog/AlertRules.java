@@ -1,9 +1,13 @@
 package io.tallow.sql.catalog;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import io.tallow.model.Alert;
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import io.tallow.model.draft.Checks;
@@ -34,7 +38,7 @@ final class AlertRules {
   private AlertRules() {}
 
   /** The query has been bound as a view's would be. */
-  static Alert.Rule of(Definition.CreateAlert create, View bound) {
+  static Alert.Rule of(Definition.CreateAlert create, View bound, List<TableSchema> sources) {
     long every = Options.length("EVERY", create.every());
     long lasting = create.lasting() == null ? 0 : Options.length("FOR", create.lasting());
     if (every < SHORTEST_PERIOD || every > LONGEST) {
@@ -45,15 +49,23 @@ final class AlertRules {
     }
     Checks.checkCount("characters in an alert's query", create.text().length(), LONGEST_QUERY);
     Checks.checkCount("columns in an alert", bound.outputs().size(), MOST_COLUMNS);
+    Set<String> tags =
+        sources.stream()
+            .flatMap(table -> table.columns().stream())
+            .filter(column -> column.role() == ColumnRole.TAG)
+            .map(Column::name)
+            .collect(toSet());
     List<String> key =
         create.key() == null
             ? bound.outputs().stream()
-                .filter(column -> column.type().equals(ValueType.TEXT.sqlName()))
+                .filter(column ->
+                    column.type().equals(ValueType.TEXT.sqlName()) || tags.contains(column.name()))
                 .map(View.Output::name)
                 .toList()
             : create.key().stream().map(name -> column(bound, name)).distinct().toList();
     key.forEach(AlertRules::checkLabel);
-    return new Alert.Rule(ViewText.withExactNames(bound), bound.zone(), every, lasting, key);
+    return new Alert.Rule(
+        ViewText.withExactNames(bound), bound.zone(), every, lasting, key, create.key() != null);
   }
 
   private static String column(View bound, Name name) {
@@ -77,12 +89,14 @@ final class AlertRules {
   /** An alert that was made in another zone needs that zone set before it is made again. */
   static String statement(Alert alert) {
     Alert.Rule rule = alert.rule();
-    return "CREATE ALERT %s EVERY '%s'%s KEY %s AS %s"
+    return "CREATE ALERT %s EVERY '%s'%s%s AS %s"
         .formatted(
             Keywords.quote(alert.name()),
             Interval.format(rule.everyNanos()),
             rule.forNanos() == 0 ? "" : " FOR '" + Interval.format(rule.forNanos()) + "'",
-            rule.key().stream().map(Keywords::quote).collect(joining(", ", "(", ")")),
+            rule.isKeyGiven()
+                ? rule.key().stream().map(Keywords::quote).collect(joining(", ", " KEY (", ")"))
+                : "",
             rule.query());
   }
 }

@@ -9,6 +9,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.View;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
@@ -20,6 +21,7 @@ import io.tallow.sql.syntax.TableName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -215,12 +217,20 @@ public final class SchemaChanges {
             materialized != null && materialized.ifNotExists(),
             view.rollupColumns());
       }
-      case Definition.CreateAlert create ->
-          new SchemaChange.CreateAlert(
-              administered(create.name()),
-              create.name().name().text(),
-              AlertRules.of(create, requireNonNull(view).view()),
-              create.orReplace());
+      case Definition.CreateAlert create -> {
+        String database = administered(create.name());
+        View bound = requireNonNull(view).view();
+        List<TableSchema> sources =
+            bound.sources().stream()
+                .map(source -> catalog.find(database, new Name(source.table(), true)))
+                .filter(Objects::nonNull)
+                .toList();
+        yield new SchemaChange.CreateAlert(
+            database,
+            create.name().name().text(),
+            AlertRules.of(create, bound, sources),
+            create.orReplace());
+      }
       case Definition.AlterAlert(TableName alert, boolean paused) ->
           new SchemaChange.AlterAlert(administered(exactly(alert)), alert.name().text(), paused);
       case Definition.DropAlert(TableName alert, boolean ifExists) ->

@@ -116,6 +116,7 @@ public final class Window {
   private final Chain<Place> placesWithoutLine = new Chain<>();
 
   private long capacity;
+  private long ceiling = Long.MAX_VALUE;
   private long held;
   private int waiters;
   private boolean dispatching;
@@ -206,6 +207,12 @@ public final class Window {
     }
   }
 
+  /** Lets any one line hold this much, but all lines together no more. */
+  public void shareOut(long total) {
+    ceiling = total;
+    resize(2 * total);
+  }
+
   public boolean hasWaiters() {
     return !round.isEmpty();
   }
@@ -259,6 +266,7 @@ public final class Window {
     long left = capacity - held - place.amount;
     Line line = place.line();
     return left >= 0
+        && held + place.amount <= ceiling
         && (line.held == 0 || line.held + place.amount <= Math.max(left, shareOf(line)));
   }
 

@@ -33,6 +33,19 @@ class WindowTest {
   }
 
   @Test
+  void linesTakeTurnsAtWhatIsSharedOut() {
+    window.shareOut(3);
+    var clients = enter("clients", Kind.WRITE, 10);
+    var alert = enter("alerts", Kind.WRITE);
+
+    assertThat(clients).filteredOn(CompletableFuture::isDone).hasSize(3);
+    assertThat(alert).isNotDone();
+    clients.get(0).join().release();
+    clients.get(1).join().release();
+    assertThat(alert).isCompleted();
+  }
+
+  @Test
   void theLongestOfManyLinesGetsMorePlaces() {
     window.resize(0);
     var large = enter("large", Kind.WRITE, 400);

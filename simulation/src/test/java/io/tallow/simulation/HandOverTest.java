@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.ArchiveState.Phase;
+import io.tallow.wire.Archived.Wish;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;
 import io.tallow.wire.StorageRequest;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -103,6 +105,30 @@ final class HandOverTest extends SqlStage {
     stage.world.runFor(Duration.ofSeconds(5));
     stage.await(stage.ask(new AdminRequest.CancelProcedure(next)));
     run(days(12, 12));
+  }
+
+  /** As in a replica of the folder that lags. */
+  @Test
+  void theNextSiteNoticesThatTheLastRoundIsMissing() throws IOException {
+    begin();
+    archive.awaitRound();
+    run(days(11, 20));
+    String reply = stage.run(new Operation.HandOver()).subject();
+    Wish named = Wish.of(reply.replaceAll(".*\\(history (.*)\\)", "$1"), null, 0);
+    Path marker =
+        archive.files().stream()
+            .filter(file -> file.toString().contains("/chains/"))
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    Files.move(marker, root.resolve("late"));
+    var second = new SqlStage(new Stage(2)) {};
+    var there = new StageArchive(second.stage, archive.folder());
+    assertThat(there.tryRestore("copy", DATABASE, named, Ttl.KEEP, true))
+        .contains("lacks the marker of round");
+
+    Files.move(root.resolve("late"), marker);
+    there.attach("copy", DATABASE, named, Ttl.KEEP);
+    assertThat(second.count("copy.t")).isEqualTo(20);
   }
 
   private void begin() {

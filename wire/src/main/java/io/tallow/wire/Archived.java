@@ -6,6 +6,8 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Where things lie in an archive (S27). These records are stored there, and sent between nodes. */
@@ -77,10 +79,30 @@ public final class Archived {
    *
    * @param history null for the cluster's own, or else the archive's only one
    * @param beforeProcedure the id of one whose commit it precedes, or 0
+   * @param leastRound the round that the latest checkpoint must be of, at least
    */
   @Since(6)
-  public record Wish(@Nullable String history, @Nullable Long atMillis, long beforeProcedure) {
+  public record Wish(
+      @Nullable String history, @Nullable Long atMillis, long beforeProcedure, long leastRound) {
     public static final Wish LATEST = new Wish(null, null, 0);
+    private static final Pattern WITH_ROUND = Pattern.compile("(.+)@(\\d{1,18})");
+
+    public Wish(@Nullable String history, @Nullable Long atMillis, long beforeProcedure) {
+      this(history, atMillis, beforeProcedure, 0);
+    }
+
+    /** Names a history so that its latest checkpoint cannot be taken from an earlier round. */
+    public static String historyThrough(Point point) {
+      return point.history() + "@" + point.round();
+    }
+
+    /** {@code history} is an id, or what {@link #historyThrough} gives. */
+    public static Wish of(@Nullable String history, @Nullable Long atMillis, long beforeProcedure) {
+      Matcher parts = WITH_ROUND.matcher(history == null ? "" : history);
+      return parts.matches()
+          ? new Wish(parts.group(1), atMillis, beforeProcedure, Long.parseLong(parts.group(2)))
+          : new Wish(history, atMillis, beforeProcedure);
+    }
   }
 
   /** A checkpoint, and the names of its databases. */

@@ -99,12 +99,13 @@ class S3ArchiveTest {
       tallow(first, "archive", "start", PLACE);
       Pause.until("a round", LIMIT, () -> isTrue(first, "recoverable_to IS NOT NULL"));
       write(first, 2);
-      tallow(first, "archive", "hand-over");
+      String history =
+          tallow(first, "archive", "hand-over").replaceAll("(?s).*\\(history (\\S+)\\).*", "$1");
       Reply refusal = first.client().write("north", "t,farm=a n=9i 9");
       assertThat(refusal.status()).isEqualTo(503);
       assertThat(refusal.text()).contains("hand-over --cancel");
 
-      tallow(second, "restore", "--all", "--attach", PLACE);
+      tallow(second, "restore", "--all", "--attach", "--history", history, PLACE);
       write(second, 3);
       assertThat(sum(second, "north")).isEqualTo(6);
       Pause.until(

@@ -160,7 +160,15 @@ public record PointSearch(ArchiveFolder folder) {
     } else if (wish.beforeProcedure() != 0) {
       return before(kept, wish.beforeProcedure());
     }
-    return kept.history.lastMarker(kept.chains.getLast()).thenCompose(last -> own(kept, last));
+    return kept.history
+        .lastMarker(kept.chains.getLast())
+        .thenCompose(last ->
+            last.round() < wish.leastRound()
+                ? completedFuture(
+                    kept.lacks(
+                        "lacks the marker of round %d, and reaches only to %s; wait until this copy of the folder is whole, or leave out @%1$d to do without the later writes"
+                            .formatted(wish.leastRound(), time(last.millis()))))
+                : own(kept, last));
   }
 
   private static CompletableFuture<Answer> own(Kept kept, Marker marker) {

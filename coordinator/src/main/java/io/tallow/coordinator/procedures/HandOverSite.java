@@ -187,7 +187,8 @@ public sealed interface HandOverSite extends Task {
             var _ = own(context);
             return point.stamp() > index
                 ? context.next(
-                    new Report(point.history()), set(context, new HandOver(number, Phase.COMPLETE)))
+                    new Report(Archived.Wish.historyThrough(point)),
+                    set(context, new HandOver(number, Phase.COMPLETE)))
                 : awaitRound(context);
           });
     }
@@ -197,7 +198,7 @@ public sealed interface HandOverSite extends Task {
     }
   }
 
-  /** Tells the client which history the next site must restore. */
+  /** Tells the client which history the next site must restore, and how far it reaches. */
   @Since(6)
   record Report(String history) implements HandOverSite, Final {
     @Override

@@ -127,7 +127,7 @@ record BackupOperations(Router router) {
     if (history == null && at == null && before == 0) {
       return null;
     }
-    return new Archived.Wish(
+    return Archived.Wish.of(
         history,
         at == null ? null : TimeUnit.NANOSECONDS.toMillis(Timestamps.parse(at, ZoneOffset.UTC)),
         before);

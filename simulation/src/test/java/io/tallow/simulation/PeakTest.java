@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code -Dtallow.seeds} and {@code -Dtallow.trace} work as in {@link SimulationTest}. */
 final class PeakTest {
@@ -19,6 +20,18 @@ final class PeakTest {
   void calmsDownInTheHardestRunsToo() {
     LongStream hardest = LongStream.of(20000, 20007, 20009, 20019, 20150, 20208, 20210);
     assertThat(SimulationTest.failuresOf(hardest, seed -> new Peak(seed).run())).isEmpty();
+  }
+
+  /** Any change gives each seed a new run, so it takes many to fail for certain. */
+  @Test
+  @ExpectedToFail(
+      value = "on cores that are about 80% busy, cold hosts need longer to catch up",
+      withExceptions = AssertionError.class)
+  void calmsDownWithinAMinuteHoweverBusyItIs() {
+    LongStream.of(
+            20208, 20019, 900192, 900111, 900264, 900228, 900027, 900306, 900207, 900012, 501321,
+            40503)
+        .forEach(seed -> assertThat(new Peak(seed).run().calmAfter()).isLessThanOrEqualTo(60));
   }
 
   /** Cold hosts once needed over a minute in these, on cores that are about 80% busy. */

@@ -82,7 +82,7 @@ public final class MoveBudget {
   private Places places = new Places(0);
   private long renewedAt;
 
-  /** Heirs and moves read from the same disks as a takeover and its first queries. */
+  /** New heirs read from the same disks as a takeover and its first queries. */
   private long quietUntil = Long.MIN_VALUE;
 
   public MoveBudget(
@@ -167,7 +167,7 @@ public final class MoveBudget {
   }
 
   private int freeUnlessQuiet(Cure kind) {
-    return kind != Cure.RESCUE && renewedAt < quietUntil ? 0 : places.freeFor(kind);
+    return kind == Cure.HEIR && renewedAt < quietUntil ? 0 : places.freeFor(kind);
   }
 
   /** Whether a cure that gives this lease work may start now. */

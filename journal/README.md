@@ -57,6 +57,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [Dividing a cell without moving its copies](dividing-a-cell.md)
 - [Accepting a loss: fence first, and refuse what cannot be proved](accepting-a-loss.md)
 - [A continuous archive](a-continuous-archive.md)
+- [The order of writes in a checkpoint](the-order-of-writes.md)
+- [Serving from the archive](serving-from-the-archive.md)
 
 ## Failover and health
 
@@ -99,6 +101,9 @@ The stories of single bugs are in [bugs/](bugs).
 - [One budget for background work](one-budget-for-background-work.md)
 - [Pacing one tenant's heavy queries](pacing-heavy-queries.md)
 - [The cost of a restart](the-cost-of-a-restart.md)
+- [Calm that lasts, moves in groups, and a rack's heirs](short-steps-and-grouped-moves.md)
+- [Starting from images](starting-from-images.md)
+- [The full load on sixteen cores](the-full-load-on-sixteen-cores.md)
 
 ## The request path
 
@@ -154,6 +159,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [A four-byte cell for widened floats](a-cell-for-floats.md)
 - [Blocks in the memtable, and flushes that pass digits on](blocks-in-the-memtable.md)
 - [Making totals by minute after the answer](totals-after-the-answer.md)
+- [Filters on decoded bits, and summaries of chunks](filters-and-summaries.md)
+- [Large scans keep their threads, and workers encode large results](turns-that-keep-their-thread.md)
 
 ## SQL
 
@@ -179,6 +186,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [No test of a time picks samples](no-test-of-time-picks-samples.md) ([superseded](a-short-list-of-shapes.md))
 - [Times compare by the microsecond](times-compare-by-the-microsecond.md)
 - [InfluxQL over SQL's plans](influxql-over-sql-plans.md)
+- [Alerts without a lock](alerts-without-a-lock.md)
 
 ## Scale
 
@@ -200,6 +208,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [Quiet connections](quiet-connections.md)
 - [Sixty hosts with deputies](sixty-hosts-with-deputies.md)
 - [Tenants in few cells](tenants-in-few-cells.md)
+- [The leader under stolen time](the-leader-under-stolen-time.md)
+- [Three hundred hosts](three-hundred-hosts.md)
 
 ## Tools
 
@@ -233,3 +243,4 @@ The stories of single bugs are in [bugs/](bugs).
 - [Three generic checks](three-generic-checks.md)
 - [What the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md)
 - [What the first fixes of 0.6.0 cost](what-the-first-fixes-of-0.6.0-cost.md)
+- [Beside the peers, with summaries of chunks](beside-the-peers-with-summaries.md)

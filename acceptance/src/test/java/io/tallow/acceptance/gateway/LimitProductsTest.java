@@ -95,7 +95,8 @@ class LimitProductsTest {
           throw new AssertionError("nobody was served after " + what, failure);
         }
       }
-      assertThat(List.of(cluster.isAlive("storage-1"), cluster.isAlive("storage-2"))).containsOnly(true);
+      assertThat(List.of(cluster.isAlive("storage-1"), cluster.isAlive("storage-2")))
+          .containsOnly(true);
 
       long inAssets = client.execute("greedy", "SELECT count(*) FROM assets").integer(0, 0);
       cluster.kill("storage-1");

@@ -60,13 +60,19 @@ final class BusyNodesTest {
   void aNodeThatOpensRegionsSlowlyGetsItsOwnBackOneAtATime() {
     stage.cluster.rewriteStorageRequests(BusyNodesTest::withoutOrigins);
 
-    assertThat(mostOpeningAsASlowNodeReturns()).isEqualTo(1);
+    assertThat(mostOpeningAsANodeReturns(10)).isEqualTo(1);
     assertThat(stage.cluster.takeovers()).isZero();
   }
 
   @Test
-  void aSlowNodeThatOpensItsRegionsBeforehandGetsSeveralAtOnce() {
-    assertThat(mostOpeningAsASlowNodeReturns()).isGreaterThan(1);
+  void aNodeThatOpensItsRegionsBeforehandButSlowlyGetsThemOneAtATimeToo() {
+    assertThat(mostOpeningAsANodeReturns(20)).isEqualTo(1);
+    assertThat(stage.cluster.takeovers()).isPositive();
+  }
+
+  @Test
+  void aNodeThatOpensThemQuicklyBeforehandGetsSeveralAtOnce() {
+    assertThat(mostOpeningAsANodeReturns(2)).isGreaterThan(1);
   }
 
   /** The target of a move can then open its region only after the release. */
@@ -88,7 +94,7 @@ final class BusyNodesTest {
         briefing.rows());
   }
 
-  private int mostOpeningAsASlowNodeReturns() {
+  private int mostOpeningAsANodeReturns(double slowness) {
     stage.await(stage.change(Stage.createTable("many", 40)));
     stage.stopLoad();
     String name = stage.ownerName(stage.region());
@@ -97,7 +103,7 @@ final class BusyNodesTest {
     owner.kill();
     stage.world.runFor(Duration.ofSeconds(5));
     stage.cluster.bootIfDown(owner);
-    owner.cores().setSlowness(10);
+    owner.cores().setSlowness(slowness);
 
     int[] mostAtOnce = {0};
     stage.until(

@@ -242,5 +242,6 @@ final class RecoveryTest {
     stage.world.runFor(Duration.ofSeconds(20));
     assertThat(stage.owners()).isEqualTo(owners);
     assertThat(stage.results("move_region")).isEmpty();
+    assertThat(stage.results("move_group")).isEmpty();
   }
 }

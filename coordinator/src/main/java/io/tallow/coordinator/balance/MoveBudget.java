@@ -1,5 +1,6 @@
 package io.tallow.coordinator.balance;
 
+import java.util.Objects;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.procedures.Task;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
  * the fewer of those there are, the less of it runs. Failovers need no budget.
  *
  * <p>A {@link Cure} takes one of the cluster's {@link Places}, and one on its target. A move that
- * can wait also needs its {@linkplain #hasTurn turn} there.
+ * can wait also needs its {@linkplain #turns turn} there.
  */
 public final class MoveBudget {
   private static final Duration SHORTEST_PERIOD = Duration.ofMillis(100);
@@ -53,6 +54,9 @@ public final class MoveBudget {
   private static final long LONGEST_STAY_NANOS = Duration.ofSeconds(15).toNanos();
 
   private static final long QUICK_OPENING_NANOS = Duration.ofMillis(150).toNanos();
+  /** The target's requests wait for its cores while it opens regions ahead of their release. */
+  private static final long QUICK_WARM_UP_NANOS = Duration.ofMillis(700).toNanos();
+
   private static final int AT_ONCE_ON_TIGHT_CORES = 8;
 
   private record UnderWay(Cure kind, long procedure, long target, long since) {}
@@ -60,9 +64,22 @@ public final class MoveBudget {
   /** The moves that a target has been given in turn. It is forgotten when they stop coming. */
   private static final class Intake {
     final Map<Long, Long> openingSince = new HashMap<>();
+    boolean wasSlow;
+    int ended;
     int moving;
     int atOnce = 1;
     boolean isWanted;
+
+    void renew() {
+      atOnce =
+          wasSlow
+              ? Math.ceilDiv(Math.min(atOnce, moving), 2)
+              : Math.min(atOnce + ended, PLACES_ON_A_NODE);
+      moving -= ended;
+      ended = 0;
+      wasSlow = false;
+      isWanted = false;
+    }
   }
 
   private final Term term;
@@ -71,6 +88,7 @@ public final class MoveBudget {
   private final Ledger<Task> ledger;
   private final Executor<Task, Change> executor;
   private final Map<Long, UnderWay> byRegion = new LinkedHashMap<>();
+  private final Set<Long> procedures = new HashSet<>();
   private final Map<Long, Intake> intakes = new HashMap<>();
 
   /** The free places of the leases that have been looked at since the last renewal. */
@@ -110,8 +128,9 @@ public final class MoveBudget {
   void renew() {
     long now = term.nanoTime();
     intakes.values().removeIf(intake -> intake.moving == 0 && !intake.isWanted);
-    intakes.values().forEach(intake -> intake.isWanted = false);
     byRegion.entrySet().removeIf(each -> !follow(each.getKey(), each.getValue()));
+    intakes.values().forEach(Intake::renew);
+    procedures.removeIf(id -> ledger.find(id) == null);
     renewedAt = now;
     opening.clear();
     boolean takesOver = false;
@@ -144,17 +163,16 @@ public final class MoveBudget {
     }
   }
 
-  /** Notes how long a move's target takes to open the region. Returns false once a cure is over. */
+  /** Notes how long a move's target takes over the region. Returns false once a cure is over. */
   private boolean follow(long regionId, UnderWay cure) {
     boolean goesOn = ledger.find(cure.procedure()) != null;
     Intake intake = cure.kind() == Cure.BALANCE ? intakes.get(cure.target()) : null;
     Region region = state.regions().find(regionId);
     if (intake != null && !goesOn) {
-      Long since = intake.openingSince.remove(regionId);
-      boolean wasQuick = since == null || renewedAt - since < QUICK_OPENING_NANOS;
-      intake.atOnce =
-          wasQuick ? intake.atOnce + 1 : Math.ceilDiv(Math.min(intake.atOnce, intake.moving), 2);
-      intake.moving--;
+      long since = Objects.requireNonNullElse(intake.openingSince.remove(regionId), renewedAt);
+      intake.wasSlow |=
+          renewedAt - since >= QUICK_OPENING_NANOS || since - cure.since() >= QUICK_WARM_UP_NANOS;
+      intake.ended++;
     } else if (intake != null && region != null && region.lease() == cure.target()) {
       intake.openingSince.putIfAbsent(regionId, term.nanoTime());
     }
@@ -176,17 +194,22 @@ public final class MoveBudget {
   }
 
   /**
-   * Whether a move that can wait may start now. A region serves nothing while its new owner opens
-   * it, and regions that open together on a cold or busy node all take as long as the last. So a
-   * target begins with one move at a time. Each quick opening lets it take one more at once, and
-   * each slow one halves that number. Moves from a saturated owner do not wait for that.
+   * How many moves that can wait may start now, as one group. Regions that open together on a cold
+   * or busy node all take as long as the last, and hold up its requests. So a target takes one
+   * group at a time, and begins with one region. A group that opens quickly doubles that number,
+   * and a slow one halves it. Moves from a saturated owner to a warm node do not wait for that.
    */
-  boolean hasTurn(long owner, long target) {
+  int turns(long owner, long target) {
     Intake intake = intakeOf(target);
     intake.isWanted = true;
-    return admits(Cure.BALANCE, target)
-        && !(fitness.areCoresTight() && byRegion.size() >= AT_ONCE_ON_TIGHT_CORES)
-        && (intake.moving < intake.atOnce || isSaturated(owner));
+    int free = Math.min(freeUnlessQuiet(Cure.BALANCE), freeOn(target));
+    if (fitness.areCoresTight() && procedures.size() >= AT_ONCE_ON_TIGHT_CORES) {
+      return 0;
+    }
+    if (isSaturated(owner) && !fitness.isCold(state.leases().get(target).node().name())) {
+      return free;
+    }
+    return intake.moving > 0 ? 0 : Math.min(free, intake.atOnce);
   }
 
   private Intake intakeOf(long target) {
@@ -219,11 +242,19 @@ public final class MoveBudget {
 
   /** Starts a procedure, which keeps its place on the target until it ends. */
   void start(Cure kind, long regionId, long target, Submission<Task> submission) {
-    byRegion.put(
-        regionId, new UnderWay(kind, executor.submit(submission), target, term.nanoTime()));
-    take(kind, target);
+    start(kind, List.of(regionId), target, submission);
+  }
+
+  /** The same for several regions, each of which takes a place. */
+  void start(Cure kind, List<Long> regionIds, long target, Submission<Task> submission) {
+    var cure = new UnderWay(kind, executor.submit(submission), target, term.nanoTime());
+    procedures.add(cure.procedure());
+    for (long regionId : regionIds) {
+      byRegion.put(regionId, cure);
+      take(kind, target);
+    }
     if (kind == Cure.BALANCE) {
-      intakeOf(target).moving++;
+      intakeOf(target).moving += regionIds.size();
     }
     givenAt.put(target, term.nanoTime());
   }

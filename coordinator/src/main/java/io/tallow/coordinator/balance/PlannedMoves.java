@@ -1,5 +1,10 @@
 package io.tallow.coordinator.balance;
 
+import io.tallow.model.version.Feature;
+import io.tallow.coordinator.procedures.MoveGroup;
+import io.tallow.coordinator.state.Regions;
+import java.util.ArrayList;
+import java.util.List;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.procedures.MoveRegion;
@@ -45,18 +50,23 @@ public final class PlannedMoves {
   }
 
   void addReturn(Region region, long home) {
-    if (isWorthReturning(region, home)) {
+    if (isWorthReturning(region, home, 0)) {
       plan(region, home, true);
     }
   }
 
   /**
-   * Each move costs a busy node's clients time, so such a node takes one only to even things out.
+   * An owner with no more than the average would only be given others instead. And each move costs
+   * a busy node's clients time, so such a node takes one only to even things out.
+   *
+   * @param ahead how many regions go the same way before this one
    */
-  private boolean isWorthReturning(Region region, long home) {
-    return fitness.load(nodeOf(home)) < Balancer.ROOMY
-        || state.regions().countOwnedBy(home) + 1
-            < UNEVEN_SHARE * state.regions().countOwnedBy(region.lease());
+  private boolean isWorthReturning(Region region, long home, int ahead) {
+    Regions regions = state.regions();
+    long ofOwner = regions.countOwnedBy(region.lease()) - ahead;
+    return ofOwner * regions.countOwners() > regions.countOwned()
+        && (fitness.load(nodeOf(home)) < Balancer.ROOMY
+            || regions.countOwnedBy(home) + ahead + 1 < UNEVEN_SHARE * ofOwner);
   }
 
   private String nodeOf(long lease) {
@@ -104,10 +114,11 @@ public final class PlannedMoves {
         long owner =
             Collections.max(
                 waitingByOwner.keySet(), Comparator.comparingInt(state.regions()::countOwnedBy));
-        if (!budget.hasTurn(owner, leaseId)) {
+        int turns = budget.turns(owner, leaseId);
+        if (turns <= 0) {
           break;
         }
-        startIfStillWanted(takeFrom(owner), lease.node().name());
+        start(takeGroup(owner, turns), lease);
       }
       if (lease == null || term.nanoTime() - lastStart > LONGEST_WAIT_NANOS) {
         for (Queue<Planned> dropped : waitingByOwner.values()) {
@@ -127,16 +138,40 @@ public final class PlannedMoves {
       return next;
     }
 
-    void startIfStillWanted(Planned move, String node) {
-      Region region = state.regions().find(move.regionId());
-      if (region != null
-          && region.epoch() == move.epoch()
-          && !includes(region)
-          && (!move.isReturn() || isWorthReturning(region, leaseId))) {
-        String direction = move.isReturn() ? "back to" : "to";
+    /** Takes up to so many of an owner's moves, and drops those that are no longer wanted. */
+    List<Planned> takeGroup(long owner, int most) {
+      List<Planned> group = new ArrayList<>();
+      while (group.size() < most && waitingByOwner.containsKey(owner)) {
+        Planned move = takeFrom(owner);
+        Region region = state.regions().find(move.regionId());
+        if (region != null
+            && region.epoch() == move.epoch()
+            && !includes(region)
+            && (!move.isReturn() || isWorthReturning(region, leaseId, group.size()))) {
+          group.add(move);
+        }
+      }
+      return group;
+    }
+
+    void start(List<Planned> group, Lease lease) {
+      if (group.isEmpty()) {
+        return;
+      }
+      lastStart = term.nanoTime();
+      String direction = group.stream().allMatch(Planned::isReturn) ? "back to" : "to";
+      List<Long> ids = group.stream().map(Planned::regionId).toList();
+      List<Region> regions = state.regions().findAll(ids);
+      if (Feature.GROUPED_MOVES.isOn(state.version())) {
+        budget.start(Cure.BALANCE, ids, leaseId, MoveGroup.of(regions, direction, lease));
+        return;
+      }
+      for (Region region : regions) {
         budget.start(
-            Cure.BALANCE, region.id(), leaseId, MoveRegion.unflushed(region, direction, node));
-        lastStart = term.nanoTime();
+            Cure.BALANCE,
+            region.id(),
+            leaseId,
+            MoveRegion.unflushed(region, direction, lease.node().name()));
       }
     }
   }

@@ -162,7 +162,7 @@ final class HeirNamer {
     byOwner.forEach((owner, due) -> {
       HeirChooser.Circle circle = chooser.circleOf(state.leases().get(owner), this::stays);
       for (Region region : due) {
-        Long heir = circle.choose(region.group());
+        Long heir = circle.choose(region);
         if (heir != null && heir != region.heir()) {
           reviewing |=
               stays(region.heir())

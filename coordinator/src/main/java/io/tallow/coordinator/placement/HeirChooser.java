@@ -1,5 +1,6 @@
 package io.tallow.coordinator.placement;
 
+import io.tallow.coordinator.state.Span;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
@@ -120,9 +121,16 @@ public final class HeirChooser {
     /**
      * Regions of a group share an heir, so that one request still reaches one node. An heir that
      * would inherit very many from this host shares further ones with the others.
+     *
+     * <p>A move swaps a region's owner and heir if it can, so that a region that goes back after a
+     * failover has the heir again that was chosen for it.
      */
-    public @Nullable Long choose(Region.Group group) {
+    public @Nullable Long choose(Region region) {
+      Region.Group group = region.group();
       Long heir = byGroup.get(group);
+      if (heir == null && region.heir() == 0) {
+        heir = lastOwnerIfWelcome(region);
+      }
       if (heir == null || !suits(heir) || hostShares.getOrDefault(heir, 0) >= MOST_KEPT_TOGETHER) {
         Stream<Long> strangers =
             members.size() < MOST_HEIRS_OF_AN_OWNER ? draw(owner) : Stream.empty();
@@ -142,6 +150,16 @@ public final class HeirChooser {
         }
       }
       return heir;
+    }
+
+    private @Nullable Long lastOwnerIfWelcome(Region region) {
+      List<Span> inherited = region.contents().replay();
+      Lease last = inherited.isEmpty() ? null : state.leases().findLive(inherited.getLast().lease());
+      return last != null
+              && (members.contains(last.id()) || members.size() < MOST_HEIRS_OF_AN_OWNER)
+              && !spreadsTooFar(region.group(), last.id())
+          ? last.id()
+          : null;
     }
 
     private void admit(Region.Group group, long heir) {

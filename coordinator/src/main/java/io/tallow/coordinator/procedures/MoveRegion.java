@@ -41,12 +41,7 @@ public sealed interface MoveRegion extends Task {
       }
       Node node = context.state().findNode(target);
       Lease lease = node == null ? null : context.state().leases().findLive(node.lease());
-      return lease != null
-              && context.fitness().canServe(lease)
-              && !context.state().isDraining(lease)
-              && context.state().roomOf(lease) > 0
-          ? lease.id()
-          : null;
+      return lease != null && canTake(context, lease) ? lease.id() : null;
     }
 
     void requireTarget(Context context, Region region) {
@@ -85,6 +80,12 @@ public sealed interface MoveRegion extends Task {
     Task first = new WarmUp(new Move(region.id(), node), region.epoch());
     String subject = "region " + region.id() + " " + direction + " " + node;
     return Submission.system(TYPE, subject, Locks.region(region.id()), first);
+  }
+
+  static boolean canTake(Context context, Lease lease) {
+    return context.fitness().canServe(lease)
+        && !context.state().isDraining(lease)
+        && context.state().roomOf(lease) > 0;
   }
 
   /** Where a region goes if no target is named: to a lease that is at ease, if there is one. */

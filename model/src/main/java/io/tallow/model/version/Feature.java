@@ -32,6 +32,9 @@ public enum Feature {
   /** In a cluster of several cells, one disk node talks to the leader for each. */
   DEPUTIES(6),
 
+  /** One procedure moves the regions that pass between two nodes together. */
+  GROUPED_MOVES(6),
+
   /** The leader finds out whether a host loses large packets. */
   PACKET_TRIALS(6),
 

@@ -109,6 +109,7 @@ public final class Door {
         };
     if (isLive(lane)) {
       lane.allowBurst();
+      lane.loads.noteRequest(job.tenant());
     }
     return lane.admit(job, kind);
   }
@@ -271,6 +272,7 @@ public final class Door {
   }
 
   private final class Lane {
+    final UsualLoads loads = new UsualLoads(loop, () -> liveLinesBehind() > 0);
     final Window window;
     final long stayNanos;
     final double least;
@@ -286,7 +288,7 @@ public final class Door {
     long quickest = Long.MAX_VALUE;
 
     Lane(long stayNanos, double least, int first, double most) {
-      this.window = new Window(loop, first, "the cluster is overloaded");
+      this.window = new Window(loop, first, "the cluster is overloaded", loads::weightOf);
       this.stayNanos = stayNanos;
       this.least = least;
       this.most = most;

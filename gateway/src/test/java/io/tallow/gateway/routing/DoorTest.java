@@ -188,6 +188,50 @@ class DoorTest {
     assertThat(inside[1]).isGreaterThan(64);
   }
 
+  /** One tenant usually sends as much as twenty others together. */
+  @Test
+  void afterAnOutageALargeTenantCatchesUpWithTheSmallOnes() {
+    sendTheUsual();
+    List<CompletableFuture<Long>> large = new ArrayList<>();
+    List<CompletableFuture<Long>> small = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      large.add(write("large"));
+      small.add(write("small " + i % 20));
+    }
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(served(large).count()).isGreaterThan(served(small).count() * 3 / 5);
+  }
+
+  @Test
+  void aLargeTenantsFloodDoesNotHoldUpASmallOne() {
+    sendTheUsual();
+    offer(3000, SERVICE_TIME.dividedBy(3), () -> write("large"));
+    assertThat(world.await(write("small 1"))).isBetween(0L, 100L);
+  }
+
+  @Test
+  void aFloodEarnsNoWeight() {
+    var loads = new UsualLoads(loop, () -> world.nanoTime() > Duration.ofSeconds(10).toNanos());
+    for (int second = 0; second < 60; second++) {
+      List.of("north", "south", "east", "west").forEach(loads::noteRequest);
+      for (int i = 0; i < (second > 10 ? 1000 : 0); i++) {
+        loads.noteRequest("north");
+        loads.noteRequest("new");
+      }
+      world.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(List.of("north", "south", "new")).allMatch(tenant -> loads.weightOf(tenant) == 1);
+  }
+
+  private void sendTheUsual() {
+    for (int i = 0; i < 400; i++) {
+      write("large");
+      write("small " + i % 20);
+      world.runFor(Duration.ofMillis(25));
+    }
+  }
+
   private void keepSending(String tenant, Kind kind, Duration cost, int[] count) {
     ask(tenant, kind, () -> serve(cost))
         .thenAccept(millis -> {

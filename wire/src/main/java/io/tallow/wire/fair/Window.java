@@ -1,5 +1,6 @@
 package io.tallow.wire.fair;
 
+import java.util.function.ToIntFunction;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.runtime.Chain;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each tenant has one line for each kind of work. The lines take turns, and none holds more than
  * is left free. When many lines wait, that leaves each only a place or two, and the longest would
  * catch up last. So a line may also hold half of its share of all who wait.
+ *
+ * <p>Tenants may have weights. A line then has that many turns in a row, and may hold that part of
+ * the window, up to half.
  *
  * <p>While at most half of the window is held, no line can be past its share. Places are then only
  * counted, and get their lines when the window fills. Use it on its loop.
@@ -69,7 +73,7 @@ public final class Window {
 
     private Line line() {
       if (line == null) {
-        line = lines.computeIfAbsent(new LineName(tenant, kind), Line::new);
+        line = lines.computeIfAbsent(new LineName(tenant, kind), name -> new Line(name, weights.applyAsInt(tenant)));
       }
       return line;
     }
@@ -98,15 +102,19 @@ public final class Window {
   private static final class Line {
     final LineName name;
     final SequencedSet<Place> waiting = new LinkedHashSet<>(0);
+    final int weight;
     long held;
+    int turnsTaken;
 
-    Line(LineName name) {
+    Line(LineName name, int weight) {
       this.name = name;
+      this.weight = weight;
     }
   }
 
   private final Loop loop;
   private final String shortage;
+  private final ToIntFunction<String> weights;
   private final Map<LineName, Line> lines = new HashMap<>();
 
   /** The lines in which someone waits, the next to be served first. */
@@ -118,10 +126,17 @@ public final class Window {
   private long capacity;
   private long held;
   private int waiters;
+  private int weightOfRound;
   private boolean dispatching;
 
   /** {@code shortage} tells a request that gave up what it waited for. */
   public Window(Loop loop, long capacity, String shortage) {
+    this(loop, capacity, shortage, _ -> 1);
+  }
+
+  /** The same, with a weight of at least 1 for each tenant. */
+  public Window(Loop loop, long capacity, String shortage, ToIntFunction<String> weights) {
+    this.weights = weights;
     this.loop = loop;
     this.capacity = capacity;
     this.shortage = shortage;
@@ -155,7 +170,7 @@ public final class Window {
     place.askedAt = loop.nanoTime();
     line.waiting.add(place);
     waiters++;
-    round.add(line);
+    weightOfRound += round.add(line) ? line.weight : 0;
     Loop.Timer limit =
         loop.schedule(
             longestWait,
@@ -230,7 +245,11 @@ public final class Window {
     }
     dispatching = true;
     for (Place next; (next = next()) != null; ) {
-      round.addLast(next.line());
+      Line line = next.line();
+      if (++line.turnsTaken >= line.weight) {
+        line.turnsTaken = 0;
+        round.addLast(line);
+      }
       leaveLine(next);
       grant(next);
     }
@@ -263,7 +282,11 @@ public final class Window {
   }
 
   private long shareOf(Line line) {
-    return line.waiting.isEmpty() ? 0 : capacity / 2 * line.waiting.size() / waiters;
+    if (line.waiting.isEmpty()) {
+      return 0;
+    }
+    long byWeight = line.weight > 1 ? capacity * line.weight / weightOfRound : 0;
+    return Math.max(capacity / 2 * line.waiting.size() / waiters, Math.min(capacity / 2, byWeight));
   }
 
   private void grant(Place place) {
@@ -275,8 +298,8 @@ public final class Window {
 
   private void leaveLine(Place place) {
     waiters -= place.line().waiting.remove(place) ? 1 : 0;
-    if (place.line().waiting.isEmpty()) {
-      round.remove(place.line());
+    if (place.line().waiting.isEmpty() && round.remove(place.line())) {
+      weightOfRound -= place.line().weight;
     }
   }
 

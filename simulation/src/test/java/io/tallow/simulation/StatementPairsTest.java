@@ -1,5 +1,7 @@
 package io.tallow.simulation;
 
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.AlterAction;
@@ -25,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Stops one statement at each of its steps, and runs another meanwhile. The two must end as some
+ * Stops one statement at each of its steps, and runs another meanwhile. Once it kills an owner instead. The two must end as some
  * serial order would, also once the oldest row has expired, and leave nothing stuck.
  *
  * <p>A seed picks the pair. With n {@link SampleDatabase#STATEMENTS}, any n² seeds in a row pick
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class StatementPairsTest {
   private static final Duration STOP = Duration.ofMillis(400);
   private static final int PAUSES = 4;
+  private static final Duration TIME_FOR_HEIRS = Duration.ofSeconds(2);
 
   /** A statement may fail in this way beside any other, if it leaves no trace. */
   private static final Pattern CONFLICT =
@@ -56,6 +59,13 @@ final class StatementPairsTest {
             SimulationTest.failuresOf(
                 SimulationTest.seeds("107-159"), seed -> new Pair(seed, false).check(null)))
         .isEmpty();
+  }
+
+  @Test
+  void openHeirsTakeOverWhenAnOwnerIsKilled() {
+    Pair pair = new Pair(1, true);
+    pair.check(null);
+    assertThat(pair.takeovers).isPositive();
   }
 
   @Test
@@ -121,6 +131,7 @@ final class StatementPairsTest {
     private final List<Outcome> serial = new ArrayList<>();
     private final List<Outcome> alone = new ArrayList<>();
     private int databases;
+    private long takeovers;
     private StageArchive archive;
 
     Pair(long seed, boolean isAtNewestVersion) {
@@ -190,6 +201,8 @@ final class StatementPairsTest {
       for (String step : steps) {
         race("at " + step, send -> stopAt(step, send));
       }
+      Duration beforeKill = Duration.ofNanos((long) (nanos * stage.world.random().nextDouble()));
+      race("with an owner killed after " + beforeKill, send -> killOwnerAfter(beforeKill, send));
       for (int i = 0; i < PAUSES; i++) {
         if (folder != null && i == PAUSES - 1) {
           archive = StageArchive.start(stage, folder);
@@ -222,6 +235,25 @@ final class StatementPairsTest {
       stage.world.runFor(time);
       firstGateway.pause();
       return firstGateway::resume;
+    }
+
+    /** Open heirs take its regions over, with whatever the statement has done to them so far. */
+    private Runnable killOwnerAfter(Duration time, Runnable send) {
+      Catalog catalog = stage.state().catalog();
+      long database = catalog.database("database" + (databases - 1)).id();
+      List<Region> regions =
+          stage.state().regions().all().stream()
+              .filter(region -> region.databaseId() == database && !region.hidden())
+              .toList();
+      stage.world.runFor(TIME_FOR_HEIRS);
+      Machine owner = stage.owner(regions.get(stage.world.random().nextInt(regions.size())));
+      long takeoversBefore = stage.cluster.takeovers();
+      send.run();
+      stage.world.runFor(time);
+      stage.killForAWhile(owner, Duration.ofSeconds(1));
+      return () ->
+          stage.world.schedule(
+              STOP, () -> takeovers += stage.cluster.takeovers() - takeoversBefore);
     }
 
     private void race(String where, Function<Runnable, Runnable> stop) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Sends every kind of statement with two of its sizes large, each within its own limit, to nodes
  * with small heaps. It must run or be refused, no node may die, and another tenant must be served.
+ * Each of two storage nodes is the other's heir, and at the end one takes everything over.
  *
  * <p>{@code -Dtallow.seed} picks other pairs of sizes, and {@code -Dtallow.pairs} more of them.
  */
@@ -69,7 +70,7 @@ class LimitProductsTest {
   @ParameterizedTest
   @MethodSource("pairs")
   void everyStatementRunsOrIsRefused(Set<Size> large, @TempDir Path folder) throws Exception {
-    try (var cluster = LocalCluster.start(new ClusterShape(1, 1, 1, 1, 1), folder, 0, SMALL_HEAPS);
+    try (var cluster = LocalCluster.start(new ClusterShape(1, 1, 2, 1, 1), folder, 0, SMALL_HEAPS);
         var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       TallowClient client = cluster.client().withTimeout(Duration.ofSeconds(90));
       client.execute(null, "CREATE DATABASE greedy WITH (regions = 1, statement_timeout = '5 s')");
@@ -94,6 +95,13 @@ class LimitProductsTest {
           throw new AssertionError("nobody was served after " + what, failure);
         }
       }
+      assertThat(List.of(cluster.isAlive("storage-1"), cluster.isAlive("storage-2"))).containsOnly(true);
+
+      long inAssets = client.execute("greedy", "SELECT count(*) FROM assets").integer(0, 0);
+      cluster.kill("storage-1");
+      assertThat(client.execute("quiet", "SELECT count(*) FROM m").integer(0, 0)).isEqualTo(served);
+      assertThat(client.execute("greedy", "SELECT count(*) FROM assets").integer(0, 0))
+          .isEqualTo(inAssets);
     }
   }
 

@@ -35,7 +35,10 @@ The pace now watches the warm-up too. `move_group` takes the regions that pass b
 | Groups (10 each) | 27; 45 | 48; 87 |
 | Groups, and a saturated owner waits for the pace too (the same 10) | 25; 32 | 45; 67 |
 
-Those differences are within chance. We kept the last for targets that have just started. The leader's saving was not measured.
+Those differences are within chance. The leader's saving was not measured.
+
+**At full size, groups gained nothing.** In one run of restarts 12 s apart on 16 cores, blind time was 12.3 s, against 10.3 and 12.6 before. Only 3 to 26 regions went back between kills, against 18 to 166.
+In that build a saturated owner waited for a cold target's pace, and returns waited for a takeover's openings. We undid both, and did not run it again.
 
 The old owner becomes the heir, which restores the spread that the region had before its failover. **It still fills like any other.** Keeping its open store would need the engine to turn an owner's store back into an heir's, and would last only until the new owner's first flush, a sixth of the flush age later. That was not built.
 

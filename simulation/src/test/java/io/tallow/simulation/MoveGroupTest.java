@@ -1,11 +1,11 @@
 package io.tallow.simulation;
 
-import io.tallow.model.SchemaChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.procedures.MoveGroup;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Region;
+import io.tallow.model.SchemaChange;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Result;
 import io.tallow.wire.simulated.Machine;
@@ -103,8 +103,7 @@ final class MoveGroupTest {
         stage.world.schedule(DOWN_TIME, owner::resume);
       }
       case KILL_TARGET -> stage.killForAWhile(stage.world.machine(stage.firstOwner), DOWN_TIME);
-      case DROP_TABLE ->
-          stage.change(new SchemaChange.DropTable(Stage.DATABASE, "many", false));
+      case DROP_TABLE -> stage.change(new SchemaChange.DropTable(Stage.DATABASE, "many", false));
     }
   }
 

@@ -1,9 +1,9 @@
 package io.tallow.simulation;
 
-import io.tallow.coordinator.state.Region;
-import io.tallow.coordinator.state.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.state.Region;
 import io.tallow.model.AlterAction;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.version.VersionRange;
@@ -27,8 +27,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Stops one statement at each of its steps, and runs another meanwhile. Once it kills an owner instead. The two must end as some
- * serial order would, also once the oldest row has expired, and leave nothing stuck.
+ * Stops one statement at each of its steps, and runs another meanwhile. Once it kills an owner
+ * instead. The two must end as some serial order would, also once the oldest row has expired, and
+ * leave nothing stuck.
  *
  * <p>A seed picks the pair. With n {@link SampleDatabase#STATEMENTS}, any n² seeds in a row pick
  * all pairs.

@@ -1,6 +1,5 @@
 package io.tallow.coordinator.balance;
 
-import java.util.Objects;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.procedures.Task;
@@ -19,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -54,6 +54,7 @@ public final class MoveBudget {
   private static final long LONGEST_STAY_NANOS = Duration.ofSeconds(15).toNanos();
 
   private static final long QUICK_OPENING_NANOS = Duration.ofMillis(150).toNanos();
+
   /** The target's requests wait for its cores while it opens regions ahead of their release. */
   private static final long QUICK_WARM_UP_NANOS = Duration.ofMillis(700).toNanos();
 
@@ -100,7 +101,7 @@ public final class MoveBudget {
   private Places places = new Places(0);
   private long renewedAt;
 
-  /** Heirs and moves read from the same disks as a takeover and its first queries. */
+  /** New heirs read from the same disks as a takeover and its first queries. */
   private long quietUntil = Long.MIN_VALUE;
 
   public MoveBudget(
@@ -185,7 +186,7 @@ public final class MoveBudget {
   }
 
   private int freeUnlessQuiet(Cure kind) {
-    return kind != Cure.RESCUE && renewedAt < quietUntil ? 0 : places.freeFor(kind);
+    return kind == Cure.HEIR && renewedAt < quietUntil ? 0 : places.freeFor(kind);
   }
 
   /** Whether a cure that gives this lease work may start now. */
@@ -197,7 +198,7 @@ public final class MoveBudget {
    * How many moves that can wait may start now, as one group. Regions that open together on a cold
    * or busy node all take as long as the last, and hold up its requests. So a target takes one
    * group at a time, and begins with one region. A group that opens quickly doubles that number,
-   * and a slow one halves it. Moves from a saturated owner to a warm node do not wait for that.
+   * and a slow one halves it. Moves from a saturated owner do not wait for that.
    */
   int turns(long owner, long target) {
     Intake intake = intakeOf(target);
@@ -206,7 +207,7 @@ public final class MoveBudget {
     if (fitness.areCoresTight() && procedures.size() >= AT_ONCE_ON_TIGHT_CORES) {
       return 0;
     }
-    if (isSaturated(owner) && !fitness.isCold(state.leases().get(target).node().name())) {
+    if (isSaturated(owner)) {
       return free;
     }
     return intake.moving > 0 ? 0 : Math.min(free, intake.atOnce);

@@ -1,22 +1,22 @@
 package io.tallow.coordinator.balance;
 
-import io.tallow.model.version.Feature;
-import io.tallow.coordinator.procedures.MoveGroup;
-import io.tallow.coordinator.state.Regions;
-import java.util.ArrayList;
-import java.util.List;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Fitness;
+import io.tallow.coordinator.procedures.MoveGroup;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Regions;
+import io.tallow.model.version.Feature;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -63,7 +63,7 @@ public final class PlannedMoves {
    */
   private boolean isWorthReturning(Region region, long home, int ahead) {
     Regions regions = state.regions();
-    long ofOwner = regions.countOwnedBy(region.lease()) - ahead;
+    long ofOwner = (long) regions.countOwnedBy(region.lease()) - ahead;
     return ofOwner * regions.countOwners() > regions.countOwned()
         && (fitness.load(nodeOf(home)) < Balancer.ROOMY
             || regions.countOwnedBy(home) + ahead + 1 < UNEVEN_SHARE * ofOwner);

@@ -1,11 +1,11 @@
 package io.tallow.coordinator.placement;
 
-import io.tallow.coordinator.state.Span;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Regions;
+import io.tallow.coordinator.state.Span;
 import io.tallow.wire.Role;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -154,7 +154,8 @@ public final class HeirChooser {
 
     private @Nullable Long lastOwnerIfWelcome(Region region) {
       List<Span> inherited = region.contents().replay();
-      Lease last = inherited.isEmpty() ? null : state.leases().findLive(inherited.getLast().lease());
+      Lease last =
+          inherited.isEmpty() ? null : state.leases().findLive(inherited.getLast().lease());
       return last != null
               && (members.contains(last.id()) || members.size() < MOST_HEIRS_OF_AN_OWNER)
               && !spreadsTooFar(region.group(), last.id())

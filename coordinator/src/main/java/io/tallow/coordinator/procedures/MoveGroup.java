@@ -4,12 +4,12 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
+import io.tallow.model.version.Since;
 import io.tallow.procedure.Lock;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Address;
 import io.tallow.wire.RegionRequest;
-import io.tallow.model.version.Since;
 import java.util.List;
 
 /**

@@ -1,10 +1,10 @@
 package io.tallow.gateway.routing;
 
-import java.util.function.BooleanSupplier;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * How many requests each tenant usually sends through one lane of the door. After an outage each

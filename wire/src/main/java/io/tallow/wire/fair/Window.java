@@ -1,6 +1,5 @@
 package io.tallow.wire.fair;
 
-import java.util.function.ToIntFunction;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.runtime.Chain;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +73,9 @@ public final class Window {
 
     private Line line() {
       if (line == null) {
-        line = lines.computeIfAbsent(new LineName(tenant, kind), name -> new Line(name, weights.applyAsInt(tenant)));
+        line =
+            lines.computeIfAbsent(
+                new LineName(tenant, kind), name -> new Line(name, weights.applyAsInt(tenant)));
       }
       return line;
     }

@@ -3,7 +3,7 @@
 **Problem.** [Cheaper starts](the-cost-of-a-restart.md) and [open heirs](taking-over.md) had been timed only on small rigs. At full size, hosts that restart 12 s apart are still blind for twice the target, and the cluster does not become calm.
 This entry has the account of that. It found one small gain, and four things that did not help.
 
-Every run had a quiet machine of 32 cores, with the nodes on 16, the generator on the others, and an hour stored. The comparison with 0.5.1 and the run with the optimizing compiler had no wrong answer. Our summaries of the other runs left that count out.
+Every run had a quiet machine of 32 cores, with the nodes on 16 and the generator on the others. All but the last comparison had an hour stored. The comparisons with 0.5.1 and the run with the optimizing compiler had no wrong answer. Our summaries of the other runs left that count out.
 
 ```sh
 taskset -c 0-15 tallow cluster up --dir c --storage 80 --disk 8 --gateways 8 --hosts 8
@@ -105,6 +105,33 @@ In the run with neither, forced flushes had left only 10 MB on each node. Its fi
 
 Without faults, one run with the optimizing compiler on gateways and disk nodes had gateways at 1.8 cores against 2.2, and disk nodes unchanged. Write p99 was 57 ms against 81, and a small query's 28 against 55.
 It was that cluster's second run, so it had stored totals, and a later run's tails were no better. Each restart would pay about 6 core-seconds for it.
+
+## With 15 minutes stored
+
+Two clusters with an hour each nearly fill such a machine's disk, so each of these runs loaded a new cluster with `--stored 900`. **That is easier than the targets' hour.** The builds took turns, and 0.6.0 was 9c13665d with the heirs' whole limit.
+The options were `--warm-up 50 --duration 25 --calm-limit 50 --fault-gap 1 --fault crash:host,blackout,restarts`. No answer was wrong, and no failover false.
+
+| Three runs each | 0.5.1 | 0.6.0 | Target |
+|---|---|---|---|
+| Busy cores | 9.5, 7.6, 7.6 | 7.6, 7.4, 7.6 | 6.5 |
+| The median second's p99, ms | 81, 51, 54 | 49, 52, 57 | |
+| Write p99, ms | 110, 66, 64 | 84, 122, 77 | |
+| A turbine's query, p99, ms | 75, 40, 37 | 67, 63, 71 | |
+| The largest tenant's, p99, ms | 119, 105, 46 | 241, 117, 111 | |
+| Memory, GB | 28.5, 28.0, 28.1 | 28.8, 28.5, 29.0 | |
+| Disk, GB | 27, 27, 29 | 20, 25, 29 | |
+| A host is killed: blind, s | 6.9, 4.0, 3.7 | 2.6, 1.7, 2.3 | 2 |
+| Calm after, s | 15.8, 11.1, 6.7 | 5.4, 6.3, 5.2 | 5 |
+| A blackout: blind, s | 43, 31, 31 | 29, 26, 30 | 18 |
+| Calm after, s | Over 50, 42, 36 | 33, 29, 40 | 25 |
+| Restarts: blind, s | Skipped, 11.7, 11.3 | 6.5, 6.7, 8.8 | 5 |
+| Calm after, s | Skipped, 45, 24 | 29, 27, 23 | 5 |
+| Their launchers, core-s | Skipped, 180, 179 | 21, 20, 21 | |
+
+In 0.5.1's first run the cores waited 157 s for their host, against 3 to 14 in the others, so compare with its other two. Calm was watched for only 3 s.
+
+So a kill and restarts are blind for about 40% less, and the steady cost has not changed. **The steady percentiles are worse than 0.5.1's,** although a usual second is the same.
+By their counts they also cover the round of probes before the first fault. That round may disturb 0.6.0 more, which we did not check.
 
 ## What is left
 

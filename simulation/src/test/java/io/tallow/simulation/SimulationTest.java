@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -47,6 +48,15 @@ final class SimulationTest {
   void theyHoldWithAlertsToo() {
     long first = Simulation.FIRST_SEED_WITH_ALERTS;
     assertThat(failuresOf(seeds(first + "-" + (first + 19)))).isEmpty();
+  }
+
+  /** Any change gives each seed a new run, and about one in fifty shows it. */
+  @Test
+  @ExpectedToFail(
+      value = "an alarm can stay firing after its row has gone",
+      withExceptions = AssertionError.class)
+  void everyAlarmResolvesInTheEnd() {
+    assertThat(failuresOf(LongStream.of(10_000_000_035L, 10_000_000_092L))).isEmpty();
   }
 
   @Test

@@ -1,4 +1,4 @@
-# Prometheus alert rules. Each has a runbook of the same name in docs/operations.md.
+# Prometheus alert rules. Each has a runbook of the same name in docs/guides/operations.md.
 # Each cluster has a scrape job of its own, and every alert names it.
 groups:
   - name: tallow

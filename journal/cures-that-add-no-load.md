@@ -4,7 +4,7 @@
 
 On a busy cluster, 0.2.0's own reactions kept trouble going. After a blackout it moved 3,962 regions "which do not open". Loading history got 46 of 200 hosts
 called slow. Hosts restarted 12 s apart refilled at 3 regions a second, so the last held 2,000. A split revoked leases whose logs it could not seal. Meanwhile a
-host that had lost half of its cores stayed healthy. [Health](../docs/health.md) has today's rules.
+host that had lost half of its cores stayed healthy. [Health](../docs/internals/health.md) has today's rules.
 
 `RecoveryTest` shows the blackouts, slow openings, splits and restarts in the simulator. 13 of its 18 cases failed on 0.2.0's logic.
 

@@ -1,7 +1,7 @@
 # From 68 hosts to 821
 
 **Problem.** The largest real run had 68 hosts and a quarter of the queries. A run on 1,000 could be afforded once, so what grows
-with the cluster had to be found by reading and arithmetic. The results are [plotted](../docs/scaling.svg), and given in full by `git show b9cd5ebf:docs/scaling.md`.
+with the cluster had to be found by reading and arithmetic. The results are [plotted](../docs/reference/scaling.svg), and given in full by `git show b9cd5ebf:docs/scaling.md`.
 
 ## What would have grown
 

@@ -140,4 +140,4 @@ Each is `tallow check`. Unless a row names other hosts, it ran on one 32-core ma
 | `coordinator-burst`, on four cores | 2df04ac | All finish in 5.3 s, and in 3.2 s after 1,000,000 procedures. Cold start 4.4 s, then 4.3 s. Disk peaked at 24 MB in their first half and 28 MB in their second. |
 | `soak`, twice | f74cd6b, 7f00de5 | Both hours pass. The second's peaks in the middle and last third, summed over a role's nodes: disk use 387 and 366 MB, storage nodes' memory 630 and 642 MB, coordinators' memory 493 and 500 MB. |
 
-The [simulator](../docs/simulation.md) passed seeds 400,001 to 412,000 at b864c5a, and 300,001 to 327,000 at d520caa.
+The [simulator](../docs/internals/simulation.md) passed seeds 400,001 to 412,000 at b864c5a, and 300,001 to 327,000 at d520caa.

@@ -38,7 +38,7 @@ Each is one run on a 32-core machine that was busy with other work. The runs on 
 | `overload`, all nodes on one core | 791a3f37, before 0.3.0 | Passes. It held 0.30 million samples/s, and stored as much when offered 0.98 million. Beside it, 0.2.0 held 0.76 million, and failed with 0.61. |
 | `soak` | 53a740d3 | Passes, with 18,675 schema changes. The coordinators' live heap peaks at 182 MB in the middle third and 196 MB in the last. |
 
-At 14d41bf9 the [simulator](../docs/simulation.md) passed all of seeds 11,000,001 to 11,004,000. [At peak load](../docs/simulation.md#at-peak-load), a few of its runs are not calm in time.
+At 14d41bf9 the [simulator](../docs/internals/simulation.md) passed all of seeds 11,000,001 to 11,004,000. [At peak load](../docs/internals/simulation.md#at-peak-load), a few of its runs are not calm in time.
 
 The check has caught each of eighteen faults planted in the server: three in [a copy's backups](bugs/a-copys-backups-among-the-checks.md), two each in pending limits and in regions that cannot open, trusting a restarted owner's refusal, a truncated region that learns a later schema, a copy that calls the original's nodes, a fence that any disk node may answer, no fence, sending an unanswered write to the next owner, acknowledging after one copy, no check before reads, no mark before a commit, a step without its checkpoint, and trimming the log early.
 Some take several seeds. [The journal](bugs/what-the-checker-found.md) has these, and every failure found so far.

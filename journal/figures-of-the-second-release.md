@@ -1,7 +1,7 @@
 # Figures of the second release
 
 These were measured for 0.2.0, against the targets of that time. Those beside peers, but for TSBS, and those of the features date from 0.1.0.
-[Performance](../docs/performance.md) has the current figures.
+[Performance](../docs/reference/performance.md) has the current figures.
 
 ## The reference load
 
@@ -97,7 +97,7 @@ No answer was wrong.
 | A host loses power; silently | | 1.9; 530 and 1.5; 5,400 | | |
 
 On one machine the command was `tallow bench fleet --stored 300 --warm-up 50 --hold 20 --fault-gap 3 --fault cut:host,loss:host,starve:host,slow-disk:host,cut:leader-host,series,delay:host`.
-The nine hosts are virtual machines with 4 cores, TLS and four storage nodes each, and the faults were [made from outside](../docs/benchmarks.md#many-hosts).
+The nine hosts are virtual machines with 4 cores, TLS and four storage nodes each, and the faults were [made from outside](../docs/internals/benchmarks.md#many-hosts).
 Probes ran once a second there (twice in the third column), so less than that cannot show. The p99 of a stalled host is that of its own gateway's clients.
 
 - **Until p99 is under 100 ms** in every second, a slow host must take at most 15 s. At half the load it took 6.7 s with delay, 14.7 s with delay at the leader,
@@ -109,7 +109,7 @@ Probes ran once a second there (twice in the third column), so less than that ca
 - **Needless failovers:** none in 30 pauses of 250 ms at the reference load on 16 cores (`7afcc40`), and none in 12 under overload (`e49d6f0`, `--scale 0.2
   --queries 4000` on three shared cores, with 158,000 refusals). On the nine hosts, one sound node lost its lease after a split, for a cause since removed.
 - **Restarting all hosts 12 s apart** is too fast under load. In two tries service was out for over 80 s: once from overload, and once because hosts without
-  `tallow optimize` took 20 s to start, so that all three coordinators were down together. Use [`roll`](../docs/maintenance.md#restart-without-an-outage).
+  `tallow optimize` took 20 s to start, so that all three coordinators were down together. Use [`roll`](../docs/guides/maintenance.md#restart-without-an-outage).
 
 ### A backlog, and a cold start
 
@@ -124,7 +124,7 @@ One run of `tallow bench fleet --scale 0.25 --stored 1900 --backlog --fault cold
 
 A cluster that starts cold under load answers late or with 503, and loses nothing.
 
-[Guarantees](../docs/guarantees.md) has the figures for the loss of coordinators, and [Scaling](../docs/scaling.md) those for separate hosts.
+[Guarantees](../docs/reference/guarantees.md) has the figures for the loss of coordinators, and [Scaling](../docs/reference/scaling.md) those for separate hosts.
 
 ## Control-room queries
 
@@ -175,7 +175,7 @@ Ingest has not changed measurably since `6447cd2`, and the drop in wide rows is 
 [The journal](last-values.md) has the profile of the worst miss, and what was tried.
 
 Those queries are repeated, with no writes between them. That is the best case for the index of last values and the per-minute aggregates,
-which [earlier scans make](../docs/storage-engine.md) and the peers do without. The first query about a field has neither:
+which [earlier scans make](../docs/internals/storage-engine.md) and the peers do without. The first query about a field has neither:
 
 | First time, ms | Tallow | `6447cd2` | QuestDB | VictoriaMetrics | Lead |
 |---|---|---|---|---|---|
@@ -200,7 +200,7 @@ tallow bench peers --only tallow3,questdb,tallow --workload tsbs_ingest --warm-u
 
 Commit `00c4dd25`, on 4 pinned cores of a 32-core AMD EPYC virtual machine whose other cores and disk were busy. The queries' three runs had different seeds. In all
 but one run, a second comparison on 4 other cores shared the load's 2 cores. The warm-up is too short for the compilers of eight processes to finish. QuestDB 9.3.4 keeps one copy.
-[Benchmarks](../docs/benchmarks.md#tsbs) has the method. 0.1.0 refuses the iot queries, and was not run.
+[Benchmarks](../docs/internals/benchmarks.md#tsbs) has the method. 0.1.0 refuses the iot queries, and was not run.
 
 | Lead over QuestDB | Three copies | One process | Must, goal |
 |---|---|---|---|

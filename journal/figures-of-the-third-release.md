@@ -5,7 +5,7 @@ A figure is the median of three runs, with their range, unless it says otherwise
 ## At peak
 
 The same load, with the nodes on 16 of the machine's cores, which they keep 61 to 69% busy. This is commit `881aa18f`. Each cell lists its runs, in seconds.
-[Calm](../docs/benchmarks.md#at-peak) needs a p99 under 100 ms, which both builds pass now and then without any fault. So the times until calm are rough, and "caught up" says more.
+[Calm](../docs/internals/benchmarks.md#at-peak) needs a p99 under 100 ms, which both builds pass now and then without any fault. So the times until calm are rough, and "caught up" says more.
 
 ```sh
 taskset -c 16-31 tallow bench fleet --build LAUNCHER --seed N --pin 0-15 --peak --stored 180 --warm-up 45 --duration 15 \
@@ -46,7 +46,7 @@ a quarter of its collectors were still behind after 150 s. Neither gave a wrong 
 
 ### On nine hosts
 
-Nine 4-core virtual machines with TLS, 40 to 50% busy at 1.5 million samples/s, with [faults from outside](../docs/benchmarks.md#many-hosts) (`--peak --scale 0.75 --stored 600`).
+Nine 4-core virtual machines with TLS, 40 to 50% busy at 1.5 million samples/s, with [faults from outside](../docs/internals/benchmarks.md#many-hosts) (`--peak --scale 0.75 --stored 600`).
 These are single runs of several builds before `881aa18f`.
 
 | | Must | Measured | |
@@ -101,7 +101,7 @@ For queries the client shared the servers' cores: `tallow bench peers --workload
 | The whole fleet, the first time | 36.4 (32.3-50.2) | 1.9 | 27.6 (27.1-28.8) | 1.8 | 1 |
 
 After compaction a sample takes 0.560 bytes, which is 0.84 of VictoriaMetrics' 0.670 and **misses** the 0.75. That includes the
-[per-minute aggregates](../docs/storage-engine.md) of the seven fields that were queried. They cover the last hour, which here is all the data.
+[per-minute aggregates](../docs/internals/storage-engine.md) of the seven fields that were queried. They cover the last hour, which here is all the data.
 
 ### TSBS
 

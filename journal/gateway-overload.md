@@ -48,4 +48,4 @@ the backlog filled the whole machine: storage nodes, flushes and disks.
 The first version starved large writes wherever small ones were slow for another reason. A cold cluster showed it, with 513 writes of collectors that
 were catching up refused, and so did a review. Large writes now wait 2 s at most, and the limit for "slow" creeps up while the window is at its narrowest.
 At first it rose 20% a second, and so gave way within ten seconds: the backlog took 53 s, with other tenants' p99 at 166 ms for writes and 100 ms for queries,
-on a machine where those were 74 and 43 ms without it. It now rises 2% a second. Current figures are in [performance](../docs/performance.md).
+on a machine where those were 74 and 43 ms without it. It now rises 2% a second. Current figures are in [performance](../docs/reference/performance.md).

@@ -9,7 +9,7 @@ for 8 s. All had one cause: the leader judged a node by whether it answered the 
 ## What was built
 
 Every node is a witness of those that it calls, and one state machine in the leader turns their complaints into verdicts (4b48d59).
-[Health](../docs/health.md) has the rules.
+[Health](../docs/internals/health.md) has the rules.
 
 | For a cut | Result |
 |---|---|

@@ -1,7 +1,7 @@
 # Making the collapse a test
 
 **Problem.** 0.2.0 collapsed on real hosts that were 40 to 70% busy, and `tallow bench fleet` could not show it. All its clients retried alike, at most 30 s of
-queries were outstanding, every fault struck one host, and the run went on whether or not the cluster had calmed down. [Benchmarks](../docs/benchmarks.md#at-peak) has the method that replaced this.
+queries were outstanding, every fault struck one host, and the run went on whether or not the cluster had calmed down. [Benchmarks](../docs/internals/benchmarks.md#at-peak) has the method that replaced this.
 
 ## 0.2.0 at peak
 

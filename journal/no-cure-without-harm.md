@@ -1,7 +1,7 @@
 # No cure without harm
 
 **Problem.** [Two hundred calm hosts](two-hundred-hosts-again.md) moved 4.7% of their regions in ten minutes, and loading moved a sixth. In
-[the simulator](simulating-peak-load.md), 66 of 900 runs at peak were not calm in time. [Health](../docs/health.md) has today's rules.
+[the simulator](simulating-peak-load.md), 66 of 900 runs at peak were not calm in time. [Health](../docs/internals/health.md) has today's rules.
 
 ## What the 200 hosts showed
 

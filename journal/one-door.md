@@ -3,7 +3,7 @@
 **Problem.** 0.2.0 [never became calm](making-the-collapse-a-test.md) after a blackout or a quick rolling restart at peak load. Every node shed work that had waited
 too long in its own queue. A request crosses several queues, so under overload most failed after most of their work, and came back as retries on new connections.
 
-**Decision.** A gateway admits a request once, and nothing behind it refuses for lack of processor time. [docs/overload.md](../docs/overload.md) has the rules.
+**Decision.** A gateway admits a request once, and nothing behind it refuses for lack of processor time. [docs/reference/overload.md](../docs/reference/overload.md) has the rules.
 
 | Option | Outcome |
 |---|---|

@@ -23,7 +23,7 @@ Even idle priority left three times the usual p99, since loops also work for suc
 
 ## Pacing at the gateway
 
-Storage nodes now report each scan's cost, and the gateway spaces a greedy tenant's heavy queries by it. [The manual](../docs/overload.md#heavy-queries) has the rules.
+Storage nodes now report each scan's cost, and the gateway spaces a greedy tenant's heavy queries by it. [The manual](../docs/reference/overload.md#heavy-queries) has the rules.
 
 | | Others' writes, p50; p99 in ms | Their farm queries | The tenant's own dashboards, p50 | Heavy answers a second |
 |---|---|---|---|---|

@@ -24,7 +24,7 @@ horology, aggregates) ran on both servers, comparing text and column types. A ta
 |---|---|
 | The same answer | 1,156 |
 | Refused | 1,340, of which PostgreSQL refuses 596 too |
-| Different | 7: the last digits of `cbrt` and `cosh` (3), `'now'` in a transaction (2), and `varchar` being `text` (2). [All are documented](../docs/sql.md#differences-from-postgresql). |
+| Different | 7: the last digits of `cbrt` and `cosh` (3), `'now'` in a transaction (2), and `varchar` being `text` (2). [All are documented](../docs/reference/sql.md#differences-from-postgresql). |
 | Not comparable | 2, which look up in `pg_class` a table that only PostgreSQL was given |
 
 **Wrong guesses.**

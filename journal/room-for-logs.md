@@ -13,7 +13,7 @@ The objects of a whole hour take only about 14 GB, by a run at a tenth of the si
 | A file for each log | It [took a quarter more processor time](one-journal-per-disk.md) |
 | Copy the live entries out of nearly dead files | It needs no message. But it writes more just when the disk is the bottleneck, and live entries would still have no bound. Not built. |
 | Tell writers through the leader | It takes seconds, and the leader's loop is the scarcest thing in a large cluster. Not built. |
-| **The disk node presses the writers that keep its oldest files** | Chosen. [The manual](../docs/durability.md#room-for-logs) has the three limits. |
+| **The disk node presses the writers that keep its oldest files** | Chosen. [The manual](../docs/internals/durability.md#room-for-logs) has the three limits. |
 
 A reply to an append only says that the disk node has something to ask. The writer then fetches the entry numbers, so a journal within its budget costs no messages.
 

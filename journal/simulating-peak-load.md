@@ -1,7 +1,7 @@
 # Simulating peak load
 
 **Problem.** 0.2.0 passed the simulator and collapsed on real hosts. Simulated work took no time, so no queue ever grew, and its clients
-never retried. [docs/simulation.md](../docs/simulation.md#at-peak-load) describes the model that closes this gap.
+never retried. [docs/internals/simulation.md](../docs/internals/simulation.md#at-peak-load) describes the model that closes this gap.
 
 ## Choices
 

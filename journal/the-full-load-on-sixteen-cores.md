@@ -136,5 +136,5 @@ By their counts they also cover the round of probes before the first fault. That
 ## What is left
 
 - Logs grew with each run of restarts that we ended before calm: from 19 GB to 28 and 36. We did not find out whether they shrink again.
-- The largest row is that eighty JVMs each compile and run their own copy of the code. Only fewer JVMs or [warm images](../docs/warm-starts.md) can cut it.
+- The largest row is that eighty JVMs each compile and run their own copy of the code. Only fewer JVMs or [warm images](../docs/guides/warm-starts.md) can cut it.
 - The targets of 6.5 cores and of twice the load are **missed**, as are those for restarts and for a killed host.

@@ -4,7 +4,7 @@
 The leader also changed without a fault, and a restart of all coordinators took up to 24 s.
 
 **Method.** `tallow bench coordinator --storage-per-host 3 --seconds 30`, with `--regions 300000 --table-regions 256` for the large runs, under a sampling profiler.
-It had twelve cores of a machine whose other twenty were overloaded, with a load average of 40 to 140. Each column is one run. [docs/scaling.md](../docs/scaling.md) has the present figures.
+It had twelve cores of a machine whose other twenty were overloaded, with a load average of 40 to 140. Each column is one run. [docs/reference/scaling.md](../docs/reference/scaling.md) has the present figures.
 
 | | Start, 300,000 | A, 300,000 | B, 75,000 |
 |---|---|---|---|

@@ -31,7 +31,7 @@ Both runs had 200 hosts, 90 tenants and 5 million samples/s. The first one's lay
 
 ## A third run
 
-[docs/scaling.md](../docs/scaling.md) gives it. It had the same layout, on other machines that lost less time to their neighbours, and many other changes came between.
+[docs/reference/scaling.md](../docs/reference/scaling.md) gives it. It had the same layout, on other machines that lost less time to their neighbours, and many other changes came between.
 
 | | `b9cd5ebf` | `d57914ea` | What changed |
 |---|---|---|---|

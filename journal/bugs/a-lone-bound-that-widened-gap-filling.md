@@ -4,7 +4,7 @@
 
 **Symptom.** With one day in `ON` or in a `WITH` query, `WHERE time <= now()` filled every hour until now.
 
-**Cause.** Since [a view no longer cuts the range](../../docs/queries.md#filling-gaps), each end was taken from the outermost clause that had one.
+**Cause.** Since [a view no longer cuts the range](../../docs/reference/queries.md#filling-gaps), each end was taken from the outermost clause that had one.
 
 **Fix.** Only a whole range overrides the clauses further in. A lone bound narrows their range.
 

@@ -18,4 +18,4 @@ boot of the owner sends a deadline that has passed, and the refusal brings one: 
 
 **What it does not cover.** A client that hangs up has its try cancelled, but the hang-up races whatever the client sends next. An outside checker that closed its connection and at once
 corrected the value through another gateway saw the correction undone in 41 of 7,549 rows, and never with a gap of 100 ms. It saw none undone after a 503.
-Closing that race would need an order between a client's requests, which line protocol does not carry. [The guarantees](../../docs/guarantees.md#limits) state the limit.
+Closing that race would need an order between a client's requests, which line protocol does not carry. [The guarantees](../../docs/reference/guarantees.md#limits) state the limit.

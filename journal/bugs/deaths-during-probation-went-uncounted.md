@@ -11,7 +11,7 @@ The test passed where the second victim held none of the first one's regions.
 
 **Fix.** The first death of each life or lease counts, also during probation.
 
-**Cost.** A node that restarts several times in quick succession gets its regions back later, as [documented](../../docs/health.md#coming-back).
+**Cost.** A node that restarts several times in quick succession gets its regions back later, as [documented](../../docs/internals/health.md#coming-back).
 
 **Wrong guess.** That a failover sends regions home without regard to probation. It does when they have no heir at ease, but changing that mended no seed, so it stays.
 

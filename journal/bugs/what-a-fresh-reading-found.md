@@ -34,7 +34,7 @@ end in a whole entry. Only the chosen options were built.
 
 Each rule was taken out by a small change, and the nearest tests were run. Most were caught by a test of their own. Four were not:
 the deadline on a release (S4), a region that is ahead (S5, which the random runs do catch), the epoch and index of a confirmation
-(S7), and the placement in a manifest's commit (S14). Each has a test now, listed in [the architecture](../../docs/architecture.md).
+(S7), and the placement in a manifest's commit (S14). Each has a test now, listed in [the architecture](../../docs/internals/architecture.md).
 
 ## Three that were mended later
 

@@ -31,7 +31,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Times one region on one thread, without parsing, network or disk. See docs/storage-engine.md.
+ * Times one region on one thread, without parsing, network or disk. See
+ * docs/internals/storage-engine.md.
  *
  * <p>Arguments: series, fast fields, slow fields, seconds between rows, rows between flushes, and
  * rounds. One hour is written, with 2% of the rows late and 2% repeated if they come every second.

@@ -491,7 +491,7 @@ class GatewayHttpTest extends GatewayOnPorts {
   @Test
   void everyEndpointButTheConsolesFilesIsInTheManual() throws Exception {
     start(null, MEBIBYTE);
-    String manual = Files.readString(Path.of("../docs/http.md"));
+    String manual = Files.readString(Path.of("../docs/reference/http.md"));
 
     for (Endpoint endpoint : gateway.endpoints.all()) {
       if (endpoint.needsCredentials() || !endpoint.path().startsWith("/console/")) {

@@ -24,7 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Scenarios that have broken HBase, GreptimeDB, IoTDB or YugabyteDB. Every answer to the background
- * load is checked throughout. docs/procedures.md lists the bugs, and where the others are tested.
+ * load is checked throughout. docs/internals/procedures.md lists the bugs, and where the others are
+ * tested.
  */
 final class KnownBugsTest {
   private static final Duration STALL = Duration.ofSeconds(20);

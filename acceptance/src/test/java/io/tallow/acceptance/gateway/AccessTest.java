@@ -97,7 +97,7 @@ class AccessTest {
   private static List<Endpoint> guardedEndpoints() throws IOException {
     List<Endpoint> endpoints =
         Pattern.compile("`(GET|POST) (/[\\w/-]*)")
-            .matcher(Files.readString(Path.of("../docs/http.md")))
+            .matcher(Files.readString(Path.of("../docs/reference/http.md")))
             .results()
             .map(found -> new Endpoint(found.group(1), found.group(2)))
             .filter(endpoint -> !OPEN_PATHS.contains(endpoint.path()))

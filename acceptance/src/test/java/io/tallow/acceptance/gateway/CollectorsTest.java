@@ -175,7 +175,7 @@ class CollectorsTest {
     var state = new AtomicReference<>("fault");
     HttpServer exporter = exporter(() -> "turbine_state{state=\"" + state.get() + "\"} 1");
     String current =
-        Files.readString(Path.of("../docs/collectors.md"))
+        Files.readString(Path.of("../docs/guides/collectors.md"))
             .replaceFirst("(?s).*```sql\n(SELECT [^;]* FROM up [^;]*);.*", "$1")
             .replace("FROM up", "FROM turbine_state")
             .replace("job, instance", "job, instance, state");

@@ -160,7 +160,7 @@ class OperationsTest {
     String rules = Files.readString(root.resolve("deploy/alerts.yml"));
 
     assertThat(served).contains(matches("(tallow_\\w+)", "\n%s", rules));
-    assertThat(root.resolve("docs/operations.md"))
+    assertThat(root.resolve("docs/guides/operations.md"))
         .content()
         .contains(matches("alert: (\\w+)", "### %s\n", rules));
   }

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One supervised host with credentials, as docs/deployment.md sets it up. */
+/** One supervised host with credentials, as docs/guides/deployment.md sets it up. */
 @Timeout(300)
 class SecureHostTest {
   @TempDir static Path folder;

@@ -2,11 +2,12 @@ package io.tallow.acceptance.sql;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Reads the examples in the pages under docs/. */
+/** Reads the examples in the pages under docs/, each named without its folder. */
 final class Manual {
   private Manual() {}
 
@@ -29,7 +30,9 @@ final class Manual {
   }
 
   private static String read(String page) throws IOException {
-    return Files.readString(Tools.repository().resolve("docs", page));
+    try (Stream<Path> files = Files.walk(Tools.repository().resolve("docs"))) {
+      return Files.readString(files.filter(file -> file.endsWith(page)).findAny().orElseThrow());
+    }
   }
 
   private static List<String> blocksIn(String text, String language) {

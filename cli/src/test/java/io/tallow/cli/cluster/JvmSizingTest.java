@@ -27,7 +27,10 @@ class JvmSizingTest {
         .allSatisfy(kind -> assertThat(JvmSizing.flags(layout, kind, 1)).contains("-XX:+UseZGC"));
   }
 
-  /** The size that docs/scaling.md gives for a host with a coordinator or a gateway is 16 GB. */
+  /**
+   * The size that docs/reference/scaling.md gives for a host with a coordinator or a gateway is 16
+   * GB.
+   */
   @ParameterizedTest
   @CsvSource({"COORDINATOR", "ARBITER", "GATEWAY"})
   void theCatalogOfAThousandHostsFitsTheDocumentedSize(NodeKind holder) {

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Pins what nodes store and send. docs/formats.md says how to change it. */
+/** Pins what nodes store and send. docs/internals/formats.md says how to change it. */
 class TagListingTest {
   private static final Path LISTING = Path.of("src/test/resources/tags.txt");
 

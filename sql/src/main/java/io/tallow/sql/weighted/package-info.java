@@ -1,5 +1,6 @@
 /**
- * Plans time-weighted aggregates, for the short list of shapes that docs/queries.md gives.
+ * Plans time-weighted aggregates, for the short list of shapes that docs/reference/queries.md
+ * gives.
  *
  * <p>Such an aggregate holds a value across missing samples, and needs the samples next to its
  * range. So any test of a time that is not the range itself makes its result wrong. The list is

@@ -1,6 +1,6 @@
 package io.tallow.check.promises.history;
 
-/** What a violation breaks. docs/guarantees.md states each in full. */
+/** What a violation breaks. docs/reference/guarantees.md states each in full. */
 public enum Promise {
   DURABLE_WRITES("1. Every later query returns an acknowledged write"),
   ATOMIC_SCHEMA("2. A schema change applies wholly or not at all"),

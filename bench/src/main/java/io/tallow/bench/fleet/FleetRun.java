@@ -155,6 +155,7 @@ public final class FleetRun implements AutoCloseable {
     double samples = writes.acknowledgedSamples();
     long start = Clock.now();
     Clock.sleepUntil(Math.max(start + Clock.SECOND, warm + options.steadySeconds * Clock.SECOND));
+    load.measurements.endSteady(Clock.now());
     double seconds = Clock.secondsSince(start);
     double rate = (writes.acknowledgedSamples() - samples) / seconds;
     double generatorCores = (ProcessUsage.cpuSeconds(self) - cpu) / seconds;

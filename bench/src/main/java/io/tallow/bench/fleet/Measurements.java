@@ -32,6 +32,7 @@ final class Measurements {
   private final Map<Problem, Long> problemCounts = new ConcurrentHashMap<>();
   private final Map<Problem, List<String>> problems = new ConcurrentHashMap<>();
   private volatile long recordFrom = Long.MAX_VALUE;
+  private volatile long steadyUntil = Long.MAX_VALUE;
   private volatile Phase phase = new Phase(0, 0, _ -> false, "", "");
 
   Measurements(int calmMillis) {
@@ -41,6 +42,11 @@ final class Measurements {
   /** Ends the warm-up. */
   void startRecording() {
     recordFrom = Clock.now();
+  }
+
+  /** What follows, such as the probes before a first fault, is no part of the steady load. */
+  void endSteady(long time) {
+    steadyUntil = time;
   }
 
   void beginPhase(Predicate<Collector> isHit, String hit, String spared) {
@@ -64,6 +70,8 @@ final class Measurements {
       name += ", " + (farms.stream().anyMatch(current.isHit) ? current.hit : current.spared);
     } else if (due >= current.end && current.end > 0) {
       name += ", calm after a disturbance";
+    } else if (due >= steadyUntil) {
+      name += ", after the steady load";
     }
     latencies
         .computeIfAbsent(name, _ -> new ConcurrentHistogram(2))

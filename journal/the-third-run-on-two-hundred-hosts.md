@@ -7,7 +7,7 @@ wrong, and no acknowledged write was lost. Three sound nodes were failed over, a
 
 | | |
 |---|---|
-| Hosts | 200 virtual machines in ten labelled [racks](../docs/guides/racks.md) of 20, with 4 GB a core, round trips of 2 ms or more, and no TLS |
+| Hosts | 200 virtual machines in ten labelled [racks](../docs/guides/deployment.md#racks) of 20, with 4 GB a core, round trips of 2 ms or more, and no TLS |
 | Nodes | Each host has a storage node and a disk node. 187 have one core. Of the 13 with four cores, three add a coordinator, and ten, one a rack, add two gateways. |
 | Load | The [reference load](../docs/internals/benchmarks.md#many-hosts): 90 tenants, 35 million series, 15,001 regions and 2,500 queries/s. Six generators on 4-core machines of their own each use all gateways. |
 | Course | Five minutes of history are loaded. Then come 5 minutes of warm-up, 12 without faults, 16 with probes and faults, and a check of every farm's whole history. |

@@ -1,26 +1,29 @@
 # Journal
 
-Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the code of its day, and the [manual](../README.md#documentation) describes today's.
-The stories of single bugs are in [bugs/](bugs).
+Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the code of its day, and the [manual](../docs/README.md) describes today's.
+An entry whose design has been replaced names its successor. The stories of single bugs have [an index of their own](bugs/README.md).
 
 ## Safety and procedures
 
 - [Fencing instead of timed leases](fencing-not-timed-leases.md)
 - [Locks that cannot deadlock with a failover](lock-order.md)
 - [A working copy on the leader, and one sender of orders](working-copy-and-reconciler.md)
-- [Ratis, over our own connections, behind a guard](raft-library.md)
-- [Two coordinators of three do nothing](two-coordinators-of-three.md)
-- [Settling on a leader that can work](settling-on-a-leader.md)
 - [The waits that remain](the-waits-that-remain.md)
+- [Two releases in one cluster](two-releases-in-one-cluster.md). **Partly superseded** (which releases can roll) by [Rolling only from one release](rolling-only-from-one-release.md).
+- [A move or a split that the coordinators abandon](moves-without-a-leader.md)
+- [Rolling only from one release](rolling-only-from-one-release.md)
+
+## Elections
+
+- [Ratis, over our own connections, behind a guard](raft-library.md)
+- [Two coordinators of three do nothing](two-coordinators-of-three.md). **Partly superseded** (on four or more hosts) by [A fourth voter](the-arbiter.md).
 - [Restarting a coordinator while another is away](restarting-without-the-third.md)
 - [A fourth voter](the-arbiter.md)
-- [Taking the arbiter's vote away](taking-the-arbiters-vote-away.md)
-- [Two releases in one cluster](two-releases-in-one-cluster.md) ([partly superseded](rolling-only-from-one-release.md))
 - [Elections with four voters](elections-with-four-voters.md)
-- [A move or a split that the coordinators abandon](moves-without-a-leader.md)
-- [Elections in the simulator](elections-in-the-simulator.md)
-- [Rolling only from one release](rolling-only-from-one-release.md)
+- [Taking the arbiter's vote away](taking-the-arbiters-vote-away.md). **Not in the product.**
+- [Settling on a leader that can work](settling-on-a-leader.md)
 - [Voters that are far apart](voters-far-apart.md)
+- [Elections in the simulator](elections-in-the-simulator.md)
 
 ## Schema changes
 
@@ -30,17 +33,16 @@ The stories of single bugs are in [bugs/](bugs).
 - [Tickets keep a late schema change from following its retry](tickets-for-schema-changes.md)
 - [A block of changes is one procedure](blocks-of-schema-changes.md)
 - [Bugs of other systems, as tests](bugs-of-other-systems.md)
-- [Transaction blocks that undo nothing, and still tell the truth](transactions-that-undo-nothing.md)
+- [Transaction blocks that undo nothing, and still tell the truth](transactions-that-undo-nothing.md). **Partly superseded** (schema changes and small tables) by [A block of changes is one procedure](blocks-of-schema-changes.md).
 - [A view has no region to refuse a stale plan](views-without-regions.md)
 - [A dropped table is parked](undrop.md)
 - [Defaults are read from behind their fields](defaults-behind-their-fields.md)
 - [Connections' locks, and the history of changes](connections-locks.md)
-- [Tables follow a raise of their database's TTL](a-databases-ttl.md)
 - [Checking a block under its hold](checking-a-block-under-its-hold.md)
 
-## Logs, disks and backups
+## Logs and disks
 
-- [Our own log, one for each storage node](our-own-log.md)
+- [Our own log, one for each storage node](our-own-log.md). **Partly superseded** (its quorum) by [Logs on three of four disks](three-of-four.md).
 - [One journal for each disk node](one-journal-per-disk.md)
 - [Fewer messages for the log, and why the total did not move](sharing-the-log.md)
 - [Logs on three of four disks](three-of-four.md)
@@ -48,26 +50,30 @@ The stories of single bugs are in [bugs/](bugs).
 - [Three copies of each object, and waiting for a host](stand-ins.md)
 - [A rack is a large host](a-rack-is-a-large-host.md)
 - [Upkeep for years of data](upkeep-for-years-of-data.md)
-- [Incremental backups share one folder](backups-share-a-folder.md)
-- [A backup catches up with the catalog](backups-that-catch-up.md) ([superseded from cluster version 6 on](backups-of-one-checkpoint.md))
 - [Room for logs](room-for-logs.md)
 - [Withdrawing entries that full disks refuse](withdrawing-entries.md)
 - [Repair by urgency](repair-by-urgency.md)
 - [What the tests of a second failure catch](second-failures-under-test.md)
 - [Dividing a cell without moving its copies](dividing-a-cell.md)
 - [Accepting a loss: fence first, and refuse what cannot be proved](accepting-a-loss.md)
-- [A continuous archive](a-continuous-archive.md)
+
+## Backups and the archive
+
+- [Incremental backups share one folder](backups-share-a-folder.md)
+- [A backup catches up with the catalog](backups-that-catch-up.md). **Superseded** by [A backup is one checkpoint](backups-of-one-checkpoint.md).
+- [A backup is one checkpoint](backups-of-one-checkpoint.md)
 - [The order of writes in a checkpoint](the-order-of-writes.md)
+- [A continuous archive](a-continuous-archive.md)
 - [Serving from the archive](serving-from-the-archive.md)
 
 ## Failover and health
 
 - [Failover in one round](failover-in-one-round.md)
-- [Retrying writes through a failover](routing-through-failover.md)
+- [Retrying writes through a failover](routing-through-failover.md). **Partly superseded** (unanswered writes) by [Resending a batch that got no answer](resending-a-batch.md).
 - [Resending a batch that got no answer](resending-a-batch.md)
-- [Heirs: a cache, not a replica](heirs.md)
-- [Hedged reads from heirs: safe, useful, and not kept](hedged-reads.md)
-- [Rebuilding regions before the verdict](standby-on-suspicion.md)
+- [Heirs: a cache, not a replica](heirs.md). **Partly superseded** (what an heir holds) by [Taking over: primers and open heirs](taking-over.md).
+- [Hedged reads from heirs: safe, useful, and not kept](hedged-reads.md). **Not in the product.**
+- [Rebuilding regions before the verdict](standby-on-suspicion.md). **Superseded** by [Heirs: a cache, not a replica](heirs.md).
 - [Failing over many small regions](many-small-regions.md)
 - [When the leader's host falls silent](the-leaders-host.md)
 - [Judging hosts by their service](health-is-service.md)
@@ -78,32 +84,39 @@ The stories of single bugs are in [bugs/](bugs).
 - [Coordinators carry no rows](coordinators-carry-no-rows.md)
 - [Taking over: primers and open heirs](taking-over.md)
 
-## Overload and recovery
+## Overload
 
-- [Overload at the gateway](gateway-overload.md)
-- [One principle for overload](one-principle-for-overload.md)
+Today's design is [one door](one-door.md) for requests, and [one budget](one-budget-for-background-work.md) for background work.
+
+- [Overload at the gateway](gateway-overload.md). **Partly superseded** (admission and pacing) by [One principle for overload](one-principle-for-overload.md).
+- [One principle for overload](one-principle-for-overload.md). **Partly superseded** (its shedding) by [One door](one-door.md).
 - [One door](one-door.md)
 - [Counting quotas at the gateway](quotas.md)
-- [Overload that feeds itself](overload-that-feeds-itself.md)
+- [Overload that feeds itself](overload-that-feeds-itself.md). **Superseded** by [One principle for overload](one-principle-for-overload.md).
 - [Two outages that needed no overload](outages-without-overload.md)
-- [Recovering on full cores](recovering-on-full-cores.md)
-- [What keeps peak runs from calm](what-keeps-peak-runs-from-calm.md)
-- [Background work and the door after an outage](chores-and-the-door-after-an-outage.md) ([its pacing is superseded](one-budget-for-background-work.md))
-- [Cold hosts under load](cold-hosts.md)
+- [One budget for background work](one-budget-for-background-work.md)
+- [Pacing one tenant's heavy queries](pacing-heavy-queries.md)
+
+## Starts and recovery on busy cores
+
+These are roughly in order of time. For the present design, start with [the cost of a restart](the-cost-of-a-restart.md).
+
 - [A cold gateway that did not answer](a-cold-gateway.md)
+- [Cold hosts under load](cold-hosts.md)
+- [Recovering on full cores](recovering-on-full-cores.md). **Partly superseded** (its pacing) by [One budget for background work](one-budget-for-background-work.md).
+- [What keeps peak runs from calm](what-keeps-peak-runs-from-calm.md)
+- [Background work and the door after an outage](chores-and-the-door-after-an-outage.md). **Partly superseded** (its pacing) by [One budget for background work](one-budget-for-background-work.md).
 - [A lean start](a-lean-start.md)
 - [What a cold node costs](what-a-cold-node-costs.md)
 - [Calming down on busy cores](calming-down-on-busy-cores.md)
-- [Compactions at a cold start](compactions-at-a-cold-start.md) ([its pacing is superseded](one-budget-for-background-work.md))
+- [Compactions at a cold start](compactions-at-a-cold-start.md). **Partly superseded** (its pacing) by [One budget for background work](one-budget-for-background-work.md).
 - [Blackouts with an hour stored](blackouts-with-an-hour-stored.md)
 - [Small pages for a cluster's nodes](small-pages.md)
 - [The luck in simulated peak runs](the-luck-in-peak-runs.md)
-- [One budget for background work](one-budget-for-background-work.md)
-- [Pacing one tenant's heavy queries](pacing-heavy-queries.md)
 - [The cost of a restart](the-cost-of-a-restart.md)
-- [Calm that lasts, moves in groups, and a rack's heirs](short-steps-and-grouped-moves.md)
 - [Starting from images](starting-from-images.md)
 - [The full load on sixteen cores](the-full-load-on-sixteen-cores.md)
+- [Calm that lasts, moves in groups, and a rack's heirs](short-steps-and-grouped-moves.md). **Its grouped moves are not in the product.**
 
 ## The request path
 
@@ -113,7 +126,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Cheaper requests on nodes that are always cold](cheaper-requests.md)
 - [A small query on one thread](borrowing-a-loop.md)
 - [A shorter path for writes](a-shorter-path-for-writes.md)
-- [Planning a dashboard's query once](planning-once.md)
+- [Planning a dashboard's query once](planning-once.md). **Superseded** by [Templates of queries](templates-of-queries.md).
 - [Templates of queries](templates-of-queries.md)
 - [A hundred small JVMs: collector, compiler and start-up](jvm-flags.md)
 - [A loop for the journal](a-loop-for-the-journal.md)
@@ -127,40 +140,45 @@ The stories of single bugs are in [bugs/](bugs).
 - [Shortening the burst](shortening-the-burst.md)
 - [Cheaper loads over PostgreSQL](cheaper-loads-over-postgresql.md)
 - [A shorter path for scans](a-shorter-path-for-scans.md)
-- [Large scans on spare cores](large-scans-on-spare-cores.md) ([its pacing is superseded](one-budget-for-background-work.md))
+- [Large scans on spare cores](large-scans-on-spare-cores.md). **Partly superseded** (its pacing) by [One budget for background work](one-budget-for-background-work.md).
 - [A hang-up that a proxy hides](a-hidden-hang-up.md)
 - [A string that may be cut](a-string-that-may-be-cut.md)
 - [Stale markers](stale-markers.md)
-- [Two meanings of the same bytes](two-meanings-of-the-same-bytes.md)
+- [Two meanings of the same bytes](two-meanings-of-the-same-bytes.md). **Partly superseded** (the join) by [Times compare by the microsecond](times-compare-by-the-microsecond.md).
 
 ## The storage engine
 
 - [The partition key](partition-key.md)
-- [A memtable of rows, not columns](memtable-of-rows.md)
+- [A memtable of rows, not columns](memtable-of-rows.md). **Partly superseded** (steady rows) by [Blocks in the memtable, and flushes that pass digits on](blocks-in-the-memtable.md).
 - [Codecs: fixed entropy tables, newest value first](codecs.md)
 - [The last value of 6,000 turbines](last-values.md)
 - [Last values of many series were refused](last-values-of-many-series.md)
-- [Per-minute aggregates against raw scans](minute-summaries.md)
-- [Summaries that outlive their node](stored-minutes.md)
 - [Skipping stripes, and what TSBS found](skipping-and-tsbs.md)
-- [Old rows, after a TTL is raised or a backup outlives it](old-rows-and-ttl.md) ([partly superseded](one-stored-time.md))
 - [Deletes and updates](deletes-and-updates.md)
 - [Splitting a region](splitting-regions.md)
 - [Where a storage node's memory goes](memory-of-a-storage-node.md)
-- [One memory budget for a node's scans](scan-memory.md)
+- [One memory budget for a node's scans](scan-memory.md). **Superseded** by [One principle for overload](one-principle-for-overload.md).
 - [Shares that add up](shares-of-a-heap.md)
-- [Rollups](rollups.md)
-- [A first try at minute totals as a rollup](minutes-beside-rollups.md)
-- [Minute totals as a rollup, kept as rows arrive](minutes-as-a-rollup.md)
 - [Owners check the rows that a write relies on](owners-check-rows.md)
-- [Years of history, and what rollups cost](years-of-history.md)
-- [Minute totals with an hour stored](minute-totals-with-an-hour-stored.md)
 - [Small scans with comparisons](small-scans-with-comparisons.md)
 - [A four-byte cell for widened floats](a-cell-for-floats.md)
 - [Blocks in the memtable, and flushes that pass digits on](blocks-in-the-memtable.md)
-- [Making totals by minute after the answer](totals-after-the-answer.md)
 - [Filters on decoded bits, and summaries of chunks](filters-and-summaries.md)
 - [Large scans keep their threads, and workers encode large results](turns-that-keep-their-thread.md)
+
+## Expiry and rollups
+
+- [Old rows, after a TTL is raised or a backup outlives it](old-rows-and-ttl.md). **Partly superseded** (clocks) by [One stored time for all expiry](one-stored-time.md).
+- [One stored time for all expiry](one-stored-time.md)
+- [Tables follow a raise of their database's TTL](a-databases-ttl.md)
+- [Rollups](rollups.md)
+- [Years of history, and what rollups cost](years-of-history.md)
+- [Per-minute aggregates against raw scans](minute-summaries.md). **Superseded** by [Minute totals as a rollup, kept as rows arrive](minutes-as-a-rollup.md).
+- [Summaries that outlive their node](stored-minutes.md). **Superseded** by [Minute totals as a rollup, kept as rows arrive](minutes-as-a-rollup.md).
+- [A first try at minute totals as a rollup](minutes-beside-rollups.md). **Superseded** by [Minute totals as a rollup, kept as rows arrive](minutes-as-a-rollup.md).
+- [Minute totals as a rollup, kept as rows arrive](minutes-as-a-rollup.md)
+- [Minute totals with an hour stored](minute-totals-with-an-hour-stored.md)
+- [Making totals by minute after the answer](totals-after-the-answer.md)
 
 ## SQL
 
@@ -174,7 +192,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Sorting more rows than a gateway holds](sorting-in-parts.md)
 - [PostgreSQL's types in expressions](postgres-types.md)
 - [Checking SQL against PostgreSQL, and what its clients needed](postgres-clients.md)
-- [A microsecond names its row](microseconds-name-their-rows.md) ([partly superseded](times-compare-by-the-microsecond.md))
+- [A microsecond names its row](microseconds-name-their-rows.md). **Partly superseded** (comparisons) by [Times compare by the microsecond](times-compare-by-the-microsecond.md).
 - [The catalog is tables, and its types are labels](catalog-as-tables.md)
 - [Exact percentiles in two scans](percentiles-in-two-scans.md)
 - [Spilling to disk](spilling-to-disk.md)
@@ -183,14 +201,17 @@ The stories of single bugs are in [bugs/](bugs).
 - [A short list of shapes](a-short-list-of-shapes.md)
 - [Correcting a snapshot](correcting-a-snapshot.md)
 - [Meaning is fixed before any rewrite](meaning-before-rewrites.md)
-- [No test of a time picks samples](no-test-of-time-picks-samples.md) ([superseded](a-short-list-of-shapes.md))
+- [No test of a time picks samples](no-test-of-time-picks-samples.md). **Superseded** by [A short list of shapes](a-short-list-of-shapes.md).
 - [Times compare by the microsecond](times-compare-by-the-microsecond.md)
+
+## InfluxQL and alerts
+
 - [InfluxQL over SQL's plans](influxql-over-sql-plans.md)
 - [Alerts without a lock](alerts-without-a-lock.md)
 
 ## Scale
 
-- [Cells keep placement from decaying](cells.md)
+- [Cells keep placement from decaying](cells.md). **Partly superseded** (growth) by [Dividing a cell without moving its copies](dividing-a-cell.md).
 - [What grew with the cluster on the leader](leader-at-scale.md)
 - [The leader at 300,000 regions](the-leader-at-300000-regions.md)
 - [A catalog that is bounded in bytes](a-catalog-in-bytes.md)
@@ -221,6 +242,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [A key that only reads metrics](a-key-for-metrics.md)
 - [Following the manual on three hosts](first-deployment.md)
 - [Thresholds that the manual leaves out](thresholds-and-the-manual.md)
+- [A shorter manual](a-shorter-manual.md)
 - [A title that names no zone](a-title-that-names-no-zone.md)
 
 ## Testing and measuring
@@ -231,16 +253,21 @@ The stories of single bugs are in [bugs/](bugs).
 - [Simulating peak load](simulating-peak-load.md)
 - [Making the collapse a test](making-the-collapse-a-test.md)
 - [The slowest features](slowest-features.md)
+- [Testing modules side by side](testing-side-by-side.md)
+- [Timing the reference load with an hour stored](timing-an-hour.md)
+- [Statements that overlap](overlaps.md)
+- [Three generic checks](three-generic-checks.md)
+
+## Figures
+
+These record their own builds. [Performance](../docs/reference/performance.md) has the current figures.
+
 - [Figures of the first release](figures-of-the-first-release.md)
 - [Figures of the second release](figures-of-the-second-release.md)
 - [Figures of the third release](figures-of-the-third-release.md)
 - [Features and peers, for the third release](features-and-peers.md)
-- [Testing modules side by side](testing-side-by-side.md)
 - [Figures of the fourth release](figures-of-the-fourth-release.md)
 - [Figures of the fifth release](figures-of-the-fifth-release.md)
-- [Timing the reference load with an hour stored](timing-an-hour.md)
-- [Statements that overlap](overlaps.md)
-- [Three generic checks](three-generic-checks.md)
 - [What the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md)
 - [What the first fixes of 0.6.0 cost](what-the-first-fixes-of-0.6.0-cost.md)
 - [Beside the peers, with summaries of chunks](beside-the-peers-with-summaries.md)

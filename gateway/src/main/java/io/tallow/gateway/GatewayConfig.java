@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowQuery a statement that works for longer is logged
  * @param keepResults how long the coordinators keep an idempotency key
  * @param alertmanagers where alarms go
+ * @param clusterId tells this cluster's alarms from others there
  */
 public record GatewayConfig(
     InetSocketAddress http,
@@ -26,7 +27,8 @@ public record GatewayConfig(
     int cores,
     Duration slowQuery,
     Duration keepResults,
-    List<Alertmanager> alertmanagers) {
+    List<Alertmanager> alertmanagers,
+    String clusterId) {
   public static final Duration DEFAULT_SLOW_QUERY = Duration.ofSeconds(1);
 
   @Override

@@ -76,7 +76,8 @@ abstract class GatewayOnPorts {
             Runtime.getRuntime().availableProcessors(),
             GatewayConfig.DEFAULT_SLOW_QUERY,
             Duration.ofMinutes(15),
-            List.of());
+            List.of(),
+            "test");
     gateway =
         new Gateway(
             loop,

@@ -2,9 +2,11 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.SchemaChange;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -162,6 +164,86 @@ class AlertsTest extends SqlStage {
     stage.world.links().heal();
     pass(40);
     assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void anAlarmThatTheHistoryNeverHadIsResolved() {
+    fire();
+    run("DROP TABLE tallow_alert_history");
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
+    assertThat(stage.await(client.write(DATABASE, "t,farm=b oil=95i")).status()).isEqualTo(204);
+    pass(2);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a", "b");
+    gateways().forEach(Machine::kill);
+    pass(400);
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    oil("a", 90);
+    pass(40);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a");
+  }
+
+  @Test
+  void anAlarmThatTheHistoryShowsAsClearedIsResolved() {
+    fire();
+    run(
+        "INSERT INTO tallow_alert_history SELECT name, key, now(), 'cleared' FROM tallow_alert_history");
+    gateways().forEach(gateway -> stage.killForAWhile(gateway, Duration.ofSeconds(400)));
+    pass(440);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void anAlarmThatAGatewayRepeatedUntilItWasLostForGoodIsResolved() {
+    fire();
+    Machine cutOff = evaluators().getFirst();
+    stage.cluster.machines().stream()
+        .filter(other -> !other.equals(cutOff))
+        .forEach(other -> stage.world.links().cutBothWays(cutOff.address(), other.address()));
+    pass(10);
+    oil("a", 10);
+    pass(60);
+    resolved.clear();
+    pass(120);
+    assertThat(resolved).as("resolutions of an alarm that is being repeated").isEmpty();
+    cutOff.kill();
+    pass(60);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void theAlarmsOfAnAlertThatWasDroppedWhileNobodyRanItAreResolved() {
+    fire();
+    gateways().forEach(Machine::kill);
+    var drop = new SchemaChange.DropAlert(DATABASE, "hot", false);
+    stage.cluster.addNode("gateway-4", Role.GATEWAY, "host-gateway-4");
+    manager.refused.addAll(gateways());
+    var _ = stage.await(stage.change(drop));
+    gateways().forEach(Machine::kill);
+    manager.refused.clear();
+    gateways().forEach(stage.cluster::bootIfDown);
+    pass(40);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void anotherClustersAlarmsAreLeftAlone() {
+    fire();
+    for (String alert : List.of("hot", "other")) {
+      var _ =
+          manager
+              .seenFrom(gateways().getFirst())
+              .post(
+                  """
+                  [{"labels": {"alertname": "%s", "database": "south", "farm": "far"}, "annotations": {},
+                    "startsAt": "2020-01-01T00:00:00Z", "endsAt": "2200-01-01T00:00:00Z",
+                    "generatorURL": "urn:tallow:another"}]\
+                  """
+                      .formatted(alert)
+                      .getBytes(StandardCharsets.UTF_8));
+    }
+    pass(120);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a", "far");
+    assertThat(manager.firing("other")).hasSize(1);
   }
 
   @Test

@@ -9,12 +9,14 @@ import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,19 +24,27 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Keeps alarms as Alertmanager does: by their labels, until their latest end has passed. */
 final class SimulatedAlertmanager {
+  static final String CLUSTER = "simulated";
+
   private static final JsonMapper JSON = new JsonMapper();
   private static final Duration DELAY = Duration.ofMillis(2);
 
   record Alarm(
-      Map<String, String> labels, Map<String, String> annotations, long endsAt, String sender) {}
+      Map<String, String> labels,
+      Map<String, String> annotations,
+      long endsAt,
+      String sender,
+      JsonNode listed) {}
 
   private final World world;
-  private final Map<Map<String, String>, Alarm> alarms = new HashMap<>();
+  private final Map<Map<String, String>, Alarm> alarms = new LinkedHashMap<>();
   private final List<Consumer<Alarm>> watchers = new ArrayList<>();
 
   /** The gateways whose requests fail. */
@@ -52,24 +62,46 @@ final class SimulatedAlertmanager {
             new SqlEngine(SqlLimits.DEFAULT),
             TextClient.newBackends(world, router),
             new MemoryBudget("alarms", 128 << 20, ErrorCode.LIMIT_EXCEEDED),
-            List.of(seenFrom(gateway)));
+            List.of(seenFrom(gateway)),
+            CLUSTER);
   }
 
   Alertmanager seenFrom(Machine gateway) {
-    return body -> {
-      var reply = new CompletableFuture<Void>();
-      world.schedule(
-          DELAY,
-          () -> {
-            if (refused.contains(gateway)) {
-              reply.completeExceptionally(new IOException("Connection refused"));
-            } else {
-              JSON.readTree(body).forEach(alarm -> take(alarm, gateway));
-              reply.complete(null);
-            }
-          });
-      return reply;
+    return new Alertmanager() {
+      @Override
+      public CompletableFuture<?> post(byte[] alerts) {
+        return answer(
+            gateway,
+            () -> {
+              JSON.readTree(alerts).forEach(alarm -> take(alarm, gateway));
+              return true;
+            });
+      }
+
+      @Override
+      public <T> CompletableFuture<T> list(Function<InputStream, T> reader) {
+        return answer(gateway, () -> reader.apply(new ByteArrayInputStream(listing())));
+      }
     };
+  }
+
+  private <T> CompletableFuture<T> answer(Machine gateway, Supplier<T> work) {
+    var reply = new CompletableFuture<T>();
+    world.schedule(
+        DELAY,
+        () -> {
+          if (refused.contains(gateway)) {
+            reply.completeExceptionally(new IOException("Connection refused"));
+          } else {
+            reply.complete(work.get());
+          }
+        });
+    return reply;
+  }
+
+  private byte[] listing() {
+    return JSON.writeValueAsBytes(
+        alarms.values().stream().filter(this::fires).map(Alarm::listed).toList());
   }
 
   private void take(JsonNode json, Machine gateway) {
@@ -79,7 +111,9 @@ final class SimulatedAlertmanager {
             texts(json.get("labels")),
             texts(json.get("annotations")),
             TimeUnit.MILLISECONDS.toNanos(end.toEpochMilli()),
-            gateway.address().toString());
+            gateway.address().toString(),
+            json.asObject()
+                .put("updatedAt", Instant.EPOCH.plusNanos(world.wallNanos()).toString()));
     alarms.put(alarm.labels(), alarm);
     watchers.forEach(watcher -> watcher.accept(alarm));
   }

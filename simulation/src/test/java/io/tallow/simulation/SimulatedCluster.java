@@ -557,7 +557,8 @@ final class SimulatedCluster {
             own.count(),
             Duration.ofDays(1),
             Duration.ofMinutes(15),
-            List.of(alertmanager.seenFrom(machine)));
+            runsAlerts ? List.of(alertmanager.seenFrom(machine)) : List.of(),
+            SimulatedAlertmanager.CLUSTER);
     var gateway =
         new Gateway(
             loop,

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -18,7 +17,20 @@ import org.slf4j.LoggerFactory;
 final class SimulationTest {
   /** Every seed that has ever failed. */
   private static final long[] ONCE_FAILED = {
-    388, 1265, 1382, 1388, 1475, 701716, 1130403, 2007443, 2009013, 4004012, 13101327, 100000930
+    388,
+    1265,
+    1382,
+    1388,
+    1475,
+    701716,
+    1130403,
+    2007443,
+    2009013,
+    4004012,
+    13101327,
+    100000930,
+    10_000_000_035L,
+    10_000_000_092L
   };
 
   @Test
@@ -48,15 +60,6 @@ final class SimulationTest {
   void theyHoldWithAlertsToo() {
     long first = Simulation.FIRST_SEED_WITH_ALERTS;
     assertThat(failuresOf(seeds(first + "-" + (first + 19)))).isEmpty();
-  }
-
-  /** Any change gives each seed a new run, and about one in fifty shows it. */
-  @Test
-  @ExpectedToFail(
-      value = "an alarm can stay firing after its row has gone",
-      withExceptions = AssertionError.class)
-  void everyAlarmResolvesInTheEnd() {
-    assertThat(failuresOf(LongStream.of(10_000_000_035L, 10_000_000_092L))).isEmpty();
   }
 
   @Test

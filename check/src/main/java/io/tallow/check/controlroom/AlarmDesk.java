@@ -69,6 +69,12 @@ public final class AlarmDesk implements AutoCloseable {
 
   private void pass(HttpExchange exchange) throws IOException {
     try (exchange) {
+      if (exchange.getRequestMethod().equals("GET")) {
+        var listing = manager.get(exchange.getRequestURI().toString());
+        exchange.sendResponseHeaders(listing.status(), 0);
+        exchange.getResponseBody().write(listing.body());
+        return;
+      }
       byte[] body = exchange.getRequestBody().readAllBytes();
       int status = manager.post(PATH, body).status();
       if (status == 200) {

@@ -230,7 +230,8 @@ final class Roles {
             Runtime.getRuntime().availableProcessors(),
             Objects.requireNonNullElse(shared.slowQuery, GatewayConfig.DEFAULT_SLOW_QUERY),
             Objects.requireNonNullElse(shared.keepResults, CoordinatorConfig.DEFAULT_KEEP_RESULTS),
-            shared.alertmanagers());
+            shared.alertmanagers(),
+            clusterId);
     var node = new Gateway(loop, network, volume, self, coordinators, config);
     node.start(loop);
     // Requests in flight are answered first, so that a planned restart fails none.

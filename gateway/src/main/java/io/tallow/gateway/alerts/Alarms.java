@@ -33,7 +33,7 @@ final class Alarms {
   static final long REPEAT_NANOS = Duration.ofSeconds(15).toNanos();
 
   /** A resolution is sent only this soon after a run, since the other gateway may know better. */
-  private static final long FRESH_NANOS = Duration.ofSeconds(2).toNanos();
+  static final long FRESH_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** How long a resolution waits for a second Alertmanager. */
   private static final long STRAGGLER_NANOS = Duration.ofMinutes(10).toNanos();
@@ -106,13 +106,8 @@ final class Alarms {
   private final Map<String, Alarm> byKey = new LinkedHashMap<>();
   private long repeatedAt;
 
-  /**
-   * What had lately been resolved when this gateway began. A gateway that was cut off may have gone
-   * on repeating such an alarm until it died, so each is resolved once more.
-   */
-  private final Map<String, History.Entry> bygones = new LinkedHashMap<>();
-
-  private @Nullable Long bygonesDueAt;
+  /** In monotonic time: the first of the latest runs that have all succeeded. */
+  private @Nullable Long steadySince;
 
   Alarms(Setting setting, String database, String alert) {
     this.setting = setting;
@@ -193,7 +188,7 @@ final class Alarms {
 
   /** Takes the keys of a whole result that is fresh, and ends the alarms that it lacks. */
   void endAllBut(Set<String> keys, long time) {
-    reviveBygones(keys);
+    steadySince = steadySince == null ? now() : steadySince;
     for (Iterator<Alarm> each = byKey.values().iterator(); each.hasNext(); ) {
       Alarm alarm = each.next();
       if (keys.contains(alarm.key) || alarm.isForeign) {
@@ -213,37 +208,29 @@ final class Alarms {
     }
   }
 
-  private void reviveBygones(Set<String> keys) {
-    if (bygonesDueAt == null || now() - bygonesDueAt < 0) {
+  /** Takes an alarm that an Alertmanager has and nobody repeats, so that a run can end it. */
+  void adopt(String key, long since) {
+    if (steadySince == null || byKey.containsKey(key)) {
       return;
     }
     try {
-      for (History.Entry entry : bygones.values()) {
-        if (!keys.contains(entry.key()) && !byKey.containsKey(entry.key())) {
-          Alarm alarm = admit(entry.key(), "{}", entry.since());
-          alarm.state = History.State.RESOLVED;
-          alarm.isInherited = true;
-          alarm.recordedAt = now();
-        }
-      }
+      Alarm alarm = admit(key, "{}", since);
+      alarm.state = History.State.FIRING;
+      alarm.isInherited = true;
+      alarm.doubted = true;
+      alarm.missingSince = steadySince;
     } catch (TallowException full) {
-      // The memory is better spent on alarms that fire.
+      // It is offered again, and the memory is better spent on alarms that have rows.
     }
-    bygones.clear();
-    bygonesDueAt = null;
   }
 
   /** Says that the definition is no older than any entry that has been taken up. */
   void confirmDefinition() {
     byKey.values().forEach(alarm -> alarm.isForeign = false);
-    if (bygonesDueAt == null && !bygones.isEmpty()) {
-      bygonesDueAt = now() + HOLD_NANOS;
-    }
   }
 
   /** For an alert that was dropped or paused. Call it until none is left. */
   void endAll(long time) {
-    bygones.clear();
     confirmDefinition();
     byKey.values().forEach(alarm -> alarm.doubted = false);
     endAllBut(Set.of(), time);
@@ -264,11 +251,11 @@ final class Alarms {
   /** Says that a run has failed or is overdue, so that its next result may lack rows. */
   void doubt() {
     byKey.values().forEach(alarm -> alarm.doubted = true);
-    bygonesDueAt = bygonesDueAt == null ? null : now() + HOLD_NANOS;
   }
 
   /** After a failed run, no row counts as missing. */
   void forgetAbsences() {
+    steadySince = null;
     for (Alarm alarm : byKey.values()) {
       if (alarm.state != History.State.RESOLVED) {
         alarm.missingSince = null;
@@ -320,13 +307,7 @@ final class Alarms {
    */
   void takeUp(Collection<History.Entry> latest, Predicate<String> isUnsettled, boolean isFirst) {
     Map<String, History.Entry> open = new LinkedHashMap<>();
-    for (History.Entry entry : latest) {
-      if (entry.state() != History.State.RESOLVED) {
-        open.put(entry.key(), entry);
-      } else if (isFirst) {
-        bygones.put(entry.key(), entry);
-      }
-    }
+    latest.forEach(entry -> open.put(entry.key(), entry));
     for (Alarm alarm : byKey.values()) {
       History.Entry entry = open.get(alarm.key);
       if (alarm.state == History.State.RESOLVED) {
@@ -373,7 +354,7 @@ final class Alarms {
   void close() {
     byKey.values().forEach(Alarms::forget);
     byKey.clear();
-    bygones.clear();
+    steadySince = null;
   }
 
   List<AlarmState> states() {

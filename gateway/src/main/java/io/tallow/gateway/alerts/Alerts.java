@@ -3,8 +3,10 @@ package io.tallow.gateway.alerts;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.gateway.alerts.Orphans.Orphan;
 import io.tallow.gateway.catalog.AlertCatalog;
 import io.tallow.gateway.catalog.Catalog;
+import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.query.Backends;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Alert;
@@ -19,6 +21,7 @@ import io.tallow.wire.Metric;
 import io.tallow.wire.Request;
 import io.tallow.wire.Token;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,12 +63,19 @@ public final class Alerts {
       SqlEngine engine,
       Backends backends,
       MemoryBudget memory,
-      List<Alertmanager> alertmanagers) {
+      List<Alertmanager> alertmanagers,
+      String clusterId) {
     this.router = router;
     this.engine = engine;
     this.backends = backends;
     this.memory = memory;
-    notifier = new Notifier(router.loop(), alertmanagers);
+    // Other clusters may send alarms with the same names to the same Alertmanager.
+    String origin = "urn:tallow:" + clusterId;
+    notifier = new Notifier(router.loop(), alertmanagers, origin);
+    router
+        .loop()
+        .execute(() ->
+            alertmanagers.forEach(each -> new Orphans(router, each, origin, this::adopt).start()));
     rota = new Rota(router);
     seen = router.mirror().current().alerts();
     router.serveEvaluators(this::answer);
@@ -154,6 +164,22 @@ public final class Alerts {
     histories
         .entrySet()
         .removeIf(each -> !inUse.contains(each.getKey()) && each.getValue().isIdle());
+  }
+
+  /** An orphan is left to its alert's evaluators, and resolved if that is paused or gone. */
+  private void adopt(List<Orphan> orphans) {
+    for (Orphan orphan : orphans) {
+      DatabaseView view = router.mirror().current().databases().get(orphan.subject().database());
+      Name name = view == null ? null : new Name(view.database().id(), orphan.subject().alert());
+      if (name == null || !active.containsKey(name)) {
+        long sendBy = router.loop().nanoTime() + Alarms.FRESH_NANOS;
+        long time = router.checkedWallNanos();
+        notifier.sendOnce(
+            new Notice(orphan.subject(), "{}", orphan.since(), time, sendBy, new BitSet(0)));
+      } else if (evaluations.containsKey(name)) {
+        evaluations.get(name).adopt(orphan);
+      }
+    }
   }
 
   private CompletableFuture<?> answer(Request<?> request) {

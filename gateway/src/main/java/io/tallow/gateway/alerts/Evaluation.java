@@ -66,6 +66,7 @@ final class Evaluation implements History.Follower {
   private int turn;
 
   private long lastTime;
+  private long nextRunAt;
   private boolean hasReadHistory;
   private int failures;
   private long failingSince;
@@ -173,6 +174,16 @@ final class Evaluation implements History.Follower {
     hasReadHistory = true;
   }
 
+  void adopt(Orphans.Orphan orphan) {
+    if (alert == null) {
+      return;
+    }
+    alarms.adopt(orphan.subject().key(), orphan.since());
+    if (nextRunAt - loop.nanoTime() > WHILE_ENDING.toNanos() && alarms.areEnding()) {
+      schedule(alert, WHILE_ENDING);
+    }
+  }
+
   /** Sets the next run for its next moment, or for {@code soon} if that comes first. */
   private void schedule(Alert current, @Nullable Duration soon) {
     long now = router.checkedWallNanos();
@@ -184,6 +195,7 @@ final class Evaluation implements History.Follower {
     wait = soon == null ? wait : Math.min(wait, soon.toNanos());
     long time = now + wait;
     long due = loop.nanoTime() + wait;
+    nextRunAt = due;
     int own = ++turn;
     timer.cancel();
     timer = loop.schedule(Duration.ofNanos(wait), () -> run(current, own, time, due));

@@ -54,8 +54,7 @@ final class History {
       """
       SELECT name, key, last(state, time), last(since, time), last(details, time), max(time)
       FROM tallow_alert_history WHERE time BETWEEN now() - INTERVAL '2 days' AND now() + INTERVAL '1 minute'
-      GROUP BY 1, 2 HAVING last(state, time) IN ('pending', 'firing')
-        OR last(state, time) = 'resolved' AND max(time) > now() - INTERVAL '1 hour'\
+      GROUP BY 1, 2 HAVING last(state, time) IN ('pending', 'firing')\
       """;
 
   private static final String INSERT =
@@ -82,7 +81,7 @@ final class History {
 
   /** One alert's evaluation. */
   interface Follower {
-    /** Takes its open and lately resolved alarms, and for which keys that may be out of date. */
+    /** Takes its open alarms, and for which keys that may be out of date. */
     void takeUp(Collection<Entry> latest, Predicate<String> isUnsettled);
 
     /** Hears that the catalog is now no older than what it has taken up. */

@@ -22,6 +22,7 @@ final class Outbox {
 
   private final Loop loop;
   private final Alertmanager target;
+  private final String origin;
   private final int number;
   private final SequencedMap<Notice.Subject, Notice> waiting = new LinkedHashMap<>();
   private boolean sending;
@@ -29,9 +30,10 @@ final class Outbox {
   private long sent;
   private long failures;
 
-  Outbox(Loop loop, Alertmanager target, int number) {
+  Outbox(Loop loop, Alertmanager target, String origin, int number) {
     this.loop = loop;
     this.target = target;
+    this.origin = origin;
     this.number = number;
   }
 
@@ -67,7 +69,8 @@ final class Outbox {
       sending = false;
       return;
     }
-    byte[] body = Labels.JSON.writeValueAsBytes(batch.stream().map(Notice::toJson).toList());
+    byte[] body =
+        Labels.JSON.writeValueAsBytes(batch.stream().map(notice -> notice.toJson(origin)).toList());
     loop.adopt(target.post(body))
         .whenComplete((_, failure) -> {
           if (failure == null) {

@@ -8,6 +8,7 @@ import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.LogPressure;
+import io.tallow.wire.runtime.Loop;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
@@ -34,6 +35,7 @@ final class FlushPolicy {
   /** On idle cores, a node with few regions flushes them all in a small part of the flush age. */
   private static final int LEAST_FLUSHES_PER_AGE = 120;
 
+  private final Loop loop;
   private final StorageConfig config;
   private final Regions regions;
   private final Engine engine;
@@ -42,6 +44,7 @@ final class FlushPolicy {
   private long longTailBytes = Long.MAX_VALUE;
 
   FlushPolicy(Services services, Regions regions, Supplier<LogPressure> pressure) {
+    this.loop = services.loop();
     this.config = services.config();
     this.engine = services.engine();
     this.regions = regions;
@@ -155,8 +158,23 @@ final class FlushPolicy {
 
   /** Past the most that any region waits by choice. A disk frees no journal file that it needs. */
   boolean isLate(Region region, long dirtyNanos) {
-    double share = shareOfAgeForDisks(region) * Housekeeper.MOST_JITTER;
-    return dirtyNanos > config.flushAge().toNanos() * share;
+    double share = shareOfAgeForDisks(region);
+    if (region.tail().isInherited() && hasNotFlushedForLong(region)) {
+      share = Math.min(share, INHERITED_SHARE_OF_AGE);
+    }
+    return dirtyNanos > longestWait(share);
+  }
+
+  /**
+   * Inherited rows may date from just after the last flush. If each owner counted from its own
+   * start, hosts that restart in turn on busy cores would keep every log.
+   */
+  private boolean hasNotFlushedForLong(Region region) {
+    return region.store().latestArrival() < loop.wallNanos() - longestWait(1);
+  }
+
+  private long longestWait(double shareOfAge) {
+    return (long) (config.flushAge().toNanos() * shareOfAge * Housekeeper.MOST_JITTER);
   }
 
   /** {@code patience} is about 1, and keeps regions from falling due together. */

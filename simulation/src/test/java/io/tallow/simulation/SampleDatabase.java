@@ -85,6 +85,7 @@ final class SampleDatabase {
           "UNDROP TABLE t",
           "PURGE TABLE gone",
           "CREATE OR REPLACE VIEW plain AS SELECT k, m AS n FROM t",
+          "CREATE OR REPLACE VIEW plain AS SELECT k, integral(m, time, INTERVAL '1 microsecond', 'locf', max_gap => '2 microseconds')::bigint AS n FROM t GROUP BY k",
           "ALTER VIEW plain RENAME TO fresh",
           "DROP VIEW plain",
           "CREATE MATERIALIZED VIEW w AS SELECT date_bin(INTERVAL '1 second', time) AS time, k, max(m) FROM t GROUP BY 1, 2",

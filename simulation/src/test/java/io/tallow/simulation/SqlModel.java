@@ -2,14 +2,17 @@ package io.tallow.simulation;
 
 import static java.util.stream.Collectors.joining;
 
+import io.tallow.check.controlroom.PlainSignal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /**
@@ -32,6 +35,14 @@ final class SqlModel {
           "SELECT /^n$/ FROM /^read/ GROUP BY *",
           "SELECT max(n) FROM readings WHERE time < 1m GROUP BY time(1s), farm fill(none)",
           "SELECT n FROM (SELECT last(n) AS n FROM readings GROUP BY time(1s)) WHERE time < 1m GROUP BY farm");
+
+  /** Each farm's coverage by lines, and the area under its held values. */
+  private static final String WEIGHED =
+      """
+      SELECT farm, extract(epoch FROM coverage(n, time, max_gap => '2 seconds'))::bigint,
+        integral(n, time, INTERVAL '1 second', 'locf', max_gap => '3 seconds')::bigint
+      FROM readings WHERE time >= to_timestamp(7) AND time < to_timestamp(23) GROUP BY 1\
+      """;
 
   private static final int FARMS = 5;
   private static final int SECONDS = 30;
@@ -77,6 +88,24 @@ final class SqlModel {
     if (hasView) {
       answers.put("SELECT farm, time, n::bigint FROM totals", sums);
     }
+    return answers;
+  }
+
+  /** The same, with a query that reads a series in several scans, and so needs it to hold still. */
+  Map<String, Map<List<Object>, Long>> answersAtRest() {
+    Map<String, NavigableMap<Integer, Long>> series = new HashMap<>();
+    readings.forEach((key, n) ->
+        series.computeIfAbsent(key.farm, _ -> new TreeMap<>()).put((int) (key.time / SECOND), n));
+    Map<List<Object>, Long> areas = new HashMap<>();
+    series.forEach((farm, samples) -> {
+      var held = new PlainSignal(samples, false, 3).over(7, 23);
+      long covered = new PlainSignal(samples, true, 2).over(7, 23).getCount();
+      if (held.getCount() > 0) {
+        areas.put(List.of(farm, covered), (long) held.getSum());
+      }
+    });
+    var answers = answers();
+    answers.put(WEIGHED, areas);
     return answers;
   }
 

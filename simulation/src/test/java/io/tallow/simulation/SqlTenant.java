@@ -141,7 +141,7 @@ final class SqlTenant {
 
   private CompletableFuture<?> readAll() {
     return CompletableFuture.allOf(
-        states.get(settled).answers().keySet().stream()
+        states.get(settled).answersAtRest().keySet().stream()
             .map(query -> untilDecided(query, () -> read(query)))
             .toArray(CompletableFuture<?>[]::new));
   }
@@ -163,11 +163,12 @@ final class SqlTenant {
 
   /** A query is no snapshot across regions, so each row may come from any state during it. */
   private void check(String query, Answer answer, List<SqlModel> during) {
-    var allowed = during.stream().map(state -> state.answers().get(query)).toList();
+    var allowed = during.stream().map(state -> state.answersAtRest().get(query)).toList();
     if (!answer.succeeded()) {
       violations.check(
           Invariant.RIGHT_OUTCOMES,
-          allowed.contains(null) && answer.status() / 100 == 4,
+          (allowed.contains(null) && answer.status() / 100 == 4)
+              || answer.error().contains("needs a later cluster version"),
           () -> "%s: %s got %s".formatted(database, query, answer));
       return;
     }

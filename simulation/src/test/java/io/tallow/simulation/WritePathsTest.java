@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.check.controlroom.PlainSignal;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.Archived;
 import io.tallow.wire.Operation;
@@ -19,8 +20,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -383,6 +386,7 @@ final class WritePathsTest {
       assertThat(answer.rows().rows())
           .as(() -> database + "." + table + " after " + history())
           .containsExactlyInAnyOrderElementsOf(expected);
+      compareWeighed(database, table, model);
       if (table.equals("t")) {
         // In InfluxQL a row without fields is no point.
         expected.removeIf(row -> row.stream().skip(2).allMatch(Objects::isNull));
@@ -394,6 +398,33 @@ final class WritePathsTest {
             .as(() -> "InfluxQL of " + database + " after " + history())
             .containsExactlyInAnyOrderElementsOf(expected);
       }
+    }
+
+    /** Rows are 10 or 15 days apart, and the range starts between two of them. */
+    private void compareWeighed(String database, String table, Map<Key, Map<String, Long>> model) {
+      Map<String, NavigableMap<Integer, Long>> series = new HashMap<>();
+      model.forEach((key, row) ->
+          series
+              .computeIfAbsent(key.tag(), _ -> new TreeMap<>())
+              .put(-key.daysOld(), row.get("a")));
+      List<List<Object>> expected = new ArrayList<>();
+      series.forEach((tag, samples) -> {
+        var held = new PlainSignal(samples, false, 7).over(-30, -1);
+        long covered = new PlainSignal(samples, true, 10).over(-30, -1).getCount();
+        if (held.getCount() > 0) {
+          expected.add(List.of(tag, (long) held.getSum(), covered));
+        }
+      });
+      String query =
+          """
+          SELECT k, integral(a, time, INTERVAL '1 day', 'locf', max_gap => '7 days')::bigint,
+            extract(epoch FROM coverage(a, time, max_gap => '10 days'))::bigint / 86400
+          FROM %s WHERE time >= '%s' AND time < '%s' GROUP BY k
+          """
+              .formatted(table, timeOf(new Key("", 30)), timeOf(new Key("", 1)));
+      assertThat(client.decide(database, query).rows().rows())
+          .as(() -> database + ": " + query + " after " + history())
+          .containsExactlyInAnyOrderElementsOf(expected);
     }
 
     private String history() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.model.TableSchema;
 import io.tallow.model.View;
 import io.tallow.model.scan.ScanPlan;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,17 @@ class TimeWeightedTest {
           counter_increase(power, time), counter_increase(energy, time) @ `` @ 200|0
           time_weighted_avg(power, time, 'locf') FILTER (WHERE power > 0) @ `` @ 200
           time_weighted_avg(power, time) OVER (ORDER BY time) @ `` @ 0 100
+          integral(power, time, INTERVAL '1 minute', max_gap => '10 minutes'), coverage(power, time, max_gap => '10 minutes') @ `` @ 1000|00:10:00
+          integral(power, time, max_gap => '599.999999999 s'), time_weighted_avg(power, time, max_gap => '9 minutes'), coverage(power, time, max_gap => '9 minutes') @ `` @ 0|null|00:00:00
+          coverage(power, time), coverage(power, time, max_gap => '55 minutes'), coverage(farm, time, 'locf') @ `` @ 00:55:00|00:55:00|02:00:00
+          integral(power, time, INTERVAL '1 minute', 'locf', max_gap => '15 minutes'), coverage(power, time, 'locf', max_gap => '15 minutes') @ GROUP BY time_bucket_gapfill('40 minutes', time) @ 1000|00:05:00 1000|00:15:00 2000|00:10:00 null|00:00:00
+          duration_where(power > 100, time, max_gap => '20 minutes'), count(*) @ GROUP BY ROLLUP (farm) @ 00:30:00|2 00:30:00|2
+          coverage(power, time, 'locf', max_gap => '20 minutes') FILTER (WHERE power > 0) @ `` @ 00:30:00
+          coverage(power, time, 'locf', max_gap => '106000 days') @ `` @ 02:00:00
+          integral((power + 1) * 'Infinity'::float8, time, max_gap => '1 minute') @ `` @ 0
+          coverage(power, time, max_gap => '1 hour') @ AND farm = 'absent' @ 00:00:00
+          count(*), coverage(power, time, 'locf', max_gap => '5 minutes') @ AND time >= '2024-07-01 09:59:59Z' GROUP BY farm @ 0|00:00:01
+          coverage(power, time, 'locf', max_gap => '5 minutes') OVER (ORDER BY time) @ `` @ 00:00:00 00:05:00
           """)
   void aValueIsTakenAcrossEdges(String outputs, String rest, String expected) {
     String range = " FROM fleet WHERE time >= '2024-07-01 09:00Z' AND time < '2024-07-01 11:00Z' ";
@@ -213,6 +226,22 @@ class TimeWeightedTest {
   }
 
   @Test
+  void theSearchForSamplesEndsAtTheLongestGap() {
+    String query =
+        "SELECT integral(power, time, max_gap => '1 minute') FROM fleet WHERE time >= '2024-07-01 09:20Z' AND time < '2024-07-01 09:30Z'";
+    assertThat(client.runOnGateway(query)).containsExactly("null");
+    // The others ask for last values.
+    assertThat(client.backend.scans)
+        .filteredOn(scan -> scan.maxTime() != Long.MAX_VALUE)
+        .hasSizeGreaterThan(2)
+        .allMatch(scan -> scan.minTime() >= nanosAt("09:19") && scan.maxTime() < nanosAt("09:31"));
+  }
+
+  private static long nanosAt(String time) {
+    return Instant.EPOCH.until(Instant.parse("2024-07-01T" + time + ":00Z"), ChronoUnit.NANOS);
+  }
+
+  @Test
   void theLastValueHoldsUntilNow() {
     assertThat(
             client.run(
@@ -227,6 +256,14 @@ class TimeWeightedTest {
       textBlock =
           """
           SELECT integral(power, time, INTERVAL '1 month') FROM fleet @ no months
+          SELECT integral(power, time, max_gap => '1 month') FROM fleet @ max_gap of integral() must be greater than zero, and have no months
+          SELECT coverage(power, time, max_gap => '0 s') FROM fleet @ greater than zero
+          SELECT coverage(power, time, max_gap => NULL) FROM fleet @ must not be null
+          SELECT coverage(power, time, max_gap => power * INTERVAL '1 s') FROM fleet @ not constant
+          SELECT coverage(power, time, max_gap => '1 s', max_gap => '2 s') FROM fleet @ twice
+          SELECT coverage(power, time, gap => '1 s') FROM fleet @ takes only "max_gap" by name
+          SELECT counter_increase(power, time, max_gap => '1 s') FROM fleet @ takes no max_gap
+          SELECT coverage(power, time, max_gap => '1 s') FROM fleet WHERE extract(hour FROM time) = 9 @ time >= start
           SELECT integral(power, time, INTERVAL '1 hour', 'spline') FROM fleet @ 'linear' or 'locf'
           SELECT integral(power, time) FROM fleet GROUP BY to_char(time, 'HH24') @ time_bucket
           SELECT integral(power, time) FROM fleet, (VALUES (1), (2)) twice @ two rows of one series

@@ -145,6 +145,17 @@ class LimitProductsTest {
               + list(Size.COLUMNS, _ -> "pg_cancel_backend(1)", ", ")
               + series
               + " LIMIT 1000");
+      String coverages =
+          list(
+              Size.COLUMNS,
+              i -> "coverage(c%d, time, 'locf', max_gap => '%d ms')".formatted(i, 1 + i),
+              ", ");
+      all.add(
+          "SELECT k, "
+              + coverages
+              + " FROM fleet"
+              + where
+              + " AND time > now() - INTERVAL '1 second' GROUP BY k LIMIT 1000");
       all.add("CREATE TABLE copied AS SELECT * FROM fleet" + where + " ORDER BY c0");
       String aggregates =
           list(Size.COLUMNS, i -> "max(c%d || %s) AS m%1$d".formatted(i, text), ", ");

@@ -1,5 +1,7 @@
 package io.tallow.acceptance.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallow.check.cluster.ClusterShape;
 import io.tallow.check.cluster.LocalCluster;
 import io.tallow.client.Rows;
@@ -76,6 +78,16 @@ final class SqlCluster implements AutoCloseable {
 
   void compact(String database) throws IOException {
     administer("compact", database);
+  }
+
+  /** Splits one region of a table, and waits until that is done. */
+  void split(String database, String table) throws IOException {
+    String regions =
+        "SELECT min(region_id) FROM system.regions WHERE database = '%s' AND table_name = '%s'"
+            .formatted(database, table);
+    TallowClient client = http();
+    String request = "/admin/regions/split?region=" + client.execute(null, regions).integer(0, 0);
+    assertThat(client.post(request, new byte[0]).text()).contains("\"succeeded\"");
   }
 
   /** Kills each node that holds one of the database's regions, and starts it again. */

@@ -188,6 +188,8 @@ final class Questions {
   private Question weighted() {
     boolean ofStatus = random.nextInt(3) == 0;
     boolean isLinear = !ofStatus && random.nextBoolean();
+    int maxGap = random.nextBoolean() ? PlainSignal.ANY_GAP : 1 + random.nextInt(60);
+    boolean isCoverage = !ofStatus && random.nextInt(3) == 0;
     for (Series series : series()) {
       NavigableMap<Integer, Integer> samples = new TreeMap<>();
       requireNonNull(model.readings().get(series))
@@ -197,17 +199,21 @@ final class Questions {
               samples.put(second, ofStatus ? value / 2 : value);
             }
           });
+      var signal = new PlainSignal(samples, isLinear, maxGap);
       for (int second = from; second < to; second++) {
-        var before = samples.floorEntry(second);
-        var after = samples.higherEntry(second);
-        if (before != null && !isLinear) {
-          add(series, second, before.getValue());
-        } else if (before != null && after != null) {
-          double share = (second + 0.5 - before.getKey()) / (after.getKey() - before.getKey());
-          add(series, second, before.getValue() + share * (after.getValue() - before.getValue()));
+        Double value = signal.during(second);
+        if (value != null) {
+          add(series, second, isCoverage ? 1 : value);
         } else if (samples.containsKey(second)) {
           add(series, second, 0);
         }
+      }
+    }
+    if (isCoverage) {
+      // It is 0 where the others are NULL.
+      rows().forEach(row -> add(row.series, row.second, 0));
+      if (keys.isEmpty()) {
+        values.putIfAbsent(List.of(), List.of());
       }
     }
     if (keys.contains(TIME)) {
@@ -216,11 +222,14 @@ final class Questions {
           .keySet()
           .retainAll(rows().stream().map(row -> keysOf(row.series, row.second)).toList());
     }
+    String method = isLinear ? "'linear'" : "'locf'";
+    String gap = maxGap == PlainSignal.ANY_GAP ? "" : ", max_gap => '" + maxGap + " s'";
     String value =
         ofStatus
-            ? "extract(epoch FROM duration_where(status = 2, f.time))::float8"
-            : "integral(power, f.time, INTERVAL '1 s', '%s')"
-                .formatted(isLinear ? "linear" : "locf");
+            ? "extract(epoch FROM duration_where(status = 2, f.time" + gap + "))::float8"
+            : isCoverage
+                ? "extract(epoch FROM coverage(power, f.time, " + method + gap + "))::float8"
+                : "integral(power, f.time, INTERVAL '1 s', " + method + gap + ")";
     return question(
         value,
         either("fleet f", "(SELECT * FROM fleet) f") + assets() + where(),

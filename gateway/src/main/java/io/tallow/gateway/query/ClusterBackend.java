@@ -27,6 +27,7 @@ import io.tallow.model.draft.StagedName;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
+import io.tallow.model.version.Feature;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.KeyedTry;
@@ -162,6 +163,11 @@ final class ClusterBackend implements Backend {
   private Map<String, TableView> tablesOf(Database database) {
     DatabaseView view = catalog().databases().get(database.name());
     return view == null || view.database().id() != database.id() ? Map.of() : view.tables();
+  }
+
+  @Override
+  public boolean isOn(Feature feature) {
+    return router.isOn(feature);
   }
 
   @Override

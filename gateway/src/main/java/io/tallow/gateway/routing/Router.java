@@ -198,10 +198,7 @@ public final class Router {
     return ask(new AdminRequest.RaiseVersion(VersionRange.OF_THIS_BUILD.oldest()), PATIENCE)
         .thenAccept(report -> {
           if (!feature.isOn(report.version())) {
-            throw new TallowException(
-                ErrorCode.NOT_SUPPORTED,
-                what
-                    + " needs a later cluster version; run `tallow cluster version --turn-on` first");
+            throw Feature.refusal(what);
           }
           coordinator.learnVersion(report.version());
         });

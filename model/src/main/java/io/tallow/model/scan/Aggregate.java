@@ -11,8 +11,22 @@ import org.jspecify.annotations.Nullable;
  * @param input null for {@code count(*)}
  * @param order the time that FIRST, LAST and spans go by, or the second input of CO_MOMENT; else
  *     null
+ * @param maxGap the most nanoseconds that a span's value runs from one sample on, or 0 for no limit
  */
-public record Aggregate(Function function, @Nullable Expression input, @Nullable Expression order) {
+public record Aggregate(
+    Function function,
+    @Nullable Expression input,
+    @Nullable Expression order,
+    @Since(6) long maxGap) {
+  public Aggregate(Function function, @Nullable Expression input, @Nullable Expression order) {
+    this(function, input, order, 0);
+  }
+
+  /** The same call over other expressions. */
+  public Aggregate over(@Nullable Expression otherInput, @Nullable Expression otherOrder) {
+    return new Aggregate(function, otherInput, otherOrder, maxGap);
+  }
+
   /** The functions whose partial results can be merged. */
   public enum Function {
     COUNT,

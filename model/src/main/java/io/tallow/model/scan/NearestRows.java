@@ -39,6 +39,7 @@ public final class NearestRows {
   private final ScanPlan plan;
   private final boolean before;
   private final long edge;
+  private final long farthest;
   private final Function<ScanPlan, CompletableFuture<ScanResult>> scanner;
   private final Expression.Column time;
   private final List<Expression> tags = new ArrayList<>();
@@ -53,17 +54,20 @@ public final class NearestRows {
    *
    * @param fields those to give, among which must be all that the plan's row filter reads
    * @param edge the rows lie before or after this time, and not at it
+   * @param reach rows that lie beyond this time are not looked for
    */
   public NearestRows(
       ScanPlan plan,
       List<Expression.Column> fields,
       boolean before,
       long edge,
+      long reach,
       Function<ScanPlan, CompletableFuture<ScanResult>> scanner) {
     this.plan = plan;
     this.fields = fields;
     this.before = before;
     this.edge = edge;
+    farthest = before ? Math.max(reach, plan.minTime()) : Math.min(reach, plan.maxTime());
     this.scanner = scanner;
     time = new Expression.Column(plan.table().timeColumnId(), ValueType.TIMESTAMP);
     plan.table().tagIds().forEach(id -> tags.add(new Expression.Column(id, ValueType.TEXT)));
@@ -76,7 +80,7 @@ public final class NearestRows {
   /** Gives the tags, the time and then the fields. */
   public CompletableFuture<List<Vector>> find() {
     CompletableFuture<?> search =
-        (before ? edge <= plan.minTime() : edge >= plan.maxTime())
+        isFarthest(edge)
             ? completedFuture(found)
             : scanner
                 .apply(plan.withRowFilter(null).giving(ends(true)))
@@ -124,6 +128,9 @@ public final class NearestRows {
         continue;
       }
       latest[row] = times == null ? latest[row] : times.getMax();
+      if (before && latest[row] < farthest) {
+        continue;
+      }
       if (before && latest[row] < edge && times != null && times.getMin() == times.getMax()) {
         ended.add(row);
       } else if (before || latest[row] > edge) {
@@ -180,8 +187,12 @@ public final class NearestRows {
         : expression.mapChildren(this::withoutFields);
   }
 
+  private boolean isFarthest(long reached) {
+    return before ? reached <= farthest : reached >= farthest;
+  }
+
   private CompletableFuture<?> widen(long reached, double nanos) {
-    if (missing.isEmpty() || (before ? reached <= plan.minTime() : reached >= plan.maxTime())) {
+    if (missing.isEmpty() || isFarthest(reached)) {
       return completedFuture(found);
     }
     // The cast of a double stops at the ends of a long.
@@ -189,8 +200,8 @@ public final class NearestRows {
     ScanPlan stretch =
         ofMissingSeries()
             .within(
-                Math.max(plan.minTime(), before ? far : reached + 1),
-                Math.min(plan.maxTime(), before ? reached - 1 : far))
+                Math.max(plan.minTime(), before ? Math.max(far, farthest) : reached + 1),
+                Math.min(plan.maxTime(), before ? reached - 1 : Math.min(far, farthest)))
             .giving(ends(before));
     return scanner
         .apply(stretch)

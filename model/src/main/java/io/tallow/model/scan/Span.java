@@ -8,15 +8,17 @@ import io.tallow.model.expression.Vector;
  * Values are bits, as in {@link Samples}.
  *
  * @param amount the area under the samples, with time in nanoseconds; or a counter's increase
+ * @param covered the nanoseconds between the samples that count, as an unsigned number
  */
-public record Span(long firstTime, long firstValue, long lastTime, long lastValue, double amount) {
+public record Span(
+    long firstTime, long firstValue, long lastTime, long lastValue, double amount, long covered) {
 
   public static Span ofSample(long time, Vector values, int row) {
     long bits =
         values instanceof Vector.Doubles doubles
             ? Accumulator.toBits(doubles.values()[row])
             : ((Vector.Longs) values).values()[row];
-    return new Span(time, bits, time, bits, 0);
+    return new Span(time, bits, time, bits, 0, 0);
   }
 
   /** The nanoseconds from one time to a later one, which can be more than a long holds. */
@@ -24,12 +26,27 @@ public record Span(long firstTime, long firstValue, long lastTime, long lastValu
     return to - from >= 0 ? (double) (to - from) : (double) to - (double) from;
   }
 
-  /** The amount between two neighbouring samples. */
-  public static double between(Aggregate of, long time, long value, long nextTime, long next) {
+  /**
+   * For how many nanoseconds a sample's value runs towards a later time, as an unsigned number.
+   * Across a gap that is too long, a held value runs for the longest gap, and a line not at all.
+   */
+  public static long covered(Aggregate of, long time, long nextTime) {
+    long gap = nextTime - time;
+    if (of.maxGap() == 0 || (gap >= 0 && gap <= of.maxGap())) {
+      return gap;
+    }
+    return of.function() == Aggregate.Function.HELD_SPAN ? of.maxGap() : 0;
+  }
+
+  /** The amount between two neighbouring samples, of whose distance so much is covered. */
+  public static double between(Aggregate of, long covered, long value, long next) {
     return switch (of.function()) {
-      case HELD_SPAN -> distance(time, nextTime) * Accumulator.toDouble(value);
+      case HELD_SPAN -> unsigned(covered) * Accumulator.toDouble(value);
+      // Nothing times an infinite value would be NaN.
       case LINEAR_SPAN ->
-          distance(time, nextTime) * (Accumulator.toDouble(value) + Accumulator.toDouble(next)) / 2;
+          covered == 0
+              ? 0
+              : unsigned(covered) * (Accumulator.toDouble(value) + Accumulator.toDouble(next)) / 2;
       default -> increase(of.inputType(), value, next);
     };
   }
@@ -47,7 +64,7 @@ public record Span(long firstTime, long firstValue, long lastTime, long lastValu
     return after < before ? (double) after : unsigned(after - before);
   }
 
-  private static double unsigned(long bits) {
+  public static double unsigned(long bits) {
     return bits < 0 ? 0x1p64 + (double) bits : (double) bits;
   }
 }

@@ -16,7 +16,8 @@ final class SpanAccumulator extends Accumulator {
   private static final int LAST_TIME = 3;
   private static final int LAST_VALUE = 4;
   private static final int AMOUNT = 5;
-  private static final int WIDTH = 6;
+  private static final int COVERED = 6;
+  private static final int WIDTH = 7;
 
   SpanAccumulator(Aggregate aggregate) {
     super(aggregate, WIDTH);
@@ -27,10 +28,14 @@ final class SpanAccumulator extends Accumulator {
     long[] times = samples.times;
     long[] values = samples.numbers;
     double amount = 0;
+    long covered = 0;
     for (int i = from + 1; i < to; i++) {
-      amount += Span.between(aggregate, times[i - 1], values[i - 1], times[i], values[i]);
+      long step = Span.covered(aggregate, times[i - 1], times[i]);
+      amount += Span.between(aggregate, step, values[i - 1], values[i]);
+      covered += step;
     }
-    append(group, new Span(times[from], values[from], times[to - 1], values[to - 1], amount));
+    append(
+        group, new Span(times[from], values[from], times[to - 1], values[to - 1], amount, covered));
   }
 
   @Override
@@ -59,12 +64,14 @@ final class SpanAccumulator extends Accumulator {
             cells[at + FIRST_VALUE],
             cells[at + LAST_TIME],
             cells[at + LAST_VALUE],
-            toDouble(cells[at + AMOUNT]));
+            toDouble(cells[at + AMOUNT]),
+            cells[at + COVERED]);
   }
 
   private void append(int group, Span next) {
     int at = group * width;
     double amount = next.amount();
+    long covered = next.covered();
     if (cells[at] == 0) {
       cells[at] = 1;
       cells[at + FIRST_TIME] = next.firstTime();
@@ -72,18 +79,16 @@ final class SpanAccumulator extends Accumulator {
     } else if (next.firstTime() <= cells[at + LAST_TIME]) {
       throw new IllegalStateException("the parts of a series came out of order");
     } else {
+      long step = Span.covered(aggregate, cells[at + LAST_TIME], next.firstTime());
       amount +=
           toDouble(cells[at + AMOUNT])
-              + Span.between(
-                  aggregate,
-                  cells[at + LAST_TIME],
-                  cells[at + LAST_VALUE],
-                  next.firstTime(),
-                  next.firstValue());
+              + Span.between(aggregate, step, cells[at + LAST_VALUE], next.firstValue());
+      covered += cells[at + COVERED] + step;
     }
     cells[at + LAST_TIME] = next.lastTime();
     cells[at + LAST_VALUE] = next.lastValue();
     cells[at + AMOUNT] = toBits(amount);
+    cells[at + COVERED] = covered;
   }
 
   @Override

@@ -54,11 +54,10 @@ final class WeighedSeries {
     CompletableFuture<?> found = completedFuture(series);
     for (Expression value :
         series.measures.stream().map(each -> requireNonNull(each.input())).distinct().toList()) {
-      found = found.thenCompose(_ -> series.find(plan, value, true, scanner));
-      if (series.measures.stream()
-          .anyMatch(each -> series.range.needsNextSample(each) && value.equals(each.input()))) {
-        found = found.thenCompose(_ -> series.find(plan, value, false, scanner));
-      }
+      found =
+          found
+              .thenCompose(_ -> series.find(plan, value, true, scanner))
+              .thenCompose(_ -> series.find(plan, value, false, scanner));
     }
     return found.thenApply(_ -> series);
   }
@@ -68,20 +67,27 @@ final class WeighedSeries {
       Expression value,
       boolean before,
       Function<ScanPlan, CompletableFuture<ScanResult>> scanner) {
+    List<Aggregate> seeking =
+        measures.stream()
+            .filter(each -> value.equals(each.input()) && (before || range.needsNextSample(each)))
+            .toList();
+    if (seeking.isEmpty()) {
+      return completedFuture(this);
+    }
     ScanPlan samples = plan.wherePresent(value);
     List<Expression.Column> fields = samples.fieldsOfRowFilter();
     List<Integer> ids = new ArrayList<>(plan.table().tagIds());
     ids.add(plan.table().timeColumnId());
     fields.forEach(field -> ids.add(field.id()));
-    return new NearestRows(samples, fields, before, before ? range.first() : range.last(), scanner)
+    long edge = before ? range.first() : range.last();
+    return new NearestRows(samples, fields, before, edge, range.reach(seeking, before), scanner)
         .find()
         .thenAccept(rows -> {
           Vector.Longs times = (Vector.Longs) rows.get(tagCount);
           Vector values =
               Evaluator.evaluate(value, Rows.of(times.size(), id -> rows.get(ids.indexOf(id))));
           for (int measure = 0; measure < measures.size(); measure++) {
-            Aggregate of = measures.get(measure);
-            if (value.equals(of.input()) && (before || range.needsNextSample(of))) {
+            if (seeking.contains(measures.get(measure))) {
               note(before ? measure : measures.size() + measure, rows, values);
             }
           }

@@ -104,7 +104,7 @@ public final class Weigher {
     if (before != null) {
       fill(measure, before, span.firstTime(), span.firstValue(), false);
       if (of.function() == Aggregate.Function.COUNTER_SPAN) {
-        amount += Span.between(of, 0, before.lastValue(), 0, span.firstValue());
+        amount += Span.between(of, 0, before.lastValue(), span.firstValue());
       }
     }
     if (range.contains(span.firstTime())) {
@@ -112,7 +112,7 @@ public final class Weigher {
           measure,
           rowOf(source, bucketOf(span.firstTime())),
           amount,
-          Span.distance(span.firstTime(), span.lastTime()),
+          Span.unsigned(span.covered()),
           Accumulator.toDouble(span.firstValue()));
     }
     previous[measure] = span;
@@ -131,9 +131,14 @@ public final class Weigher {
   }
 
   /** Shares the time after a span's last sample among the buckets. */
-  private void fill(int measure, Span span, long end, long endValue, boolean includesEnd) {
-    Aggregate.Function function = measures.get(measure).function();
-    long last = Math.min(includesEnd ? end : end - 1, range.last());
+  private void fill(int measure, Span span, long until, long endValue, boolean includesEnd) {
+    Aggregate of = measures.get(measure);
+    Aggregate.Function function = of.function();
+    long end =
+        until < span.lastTime()
+            ? until
+            : span.lastTime() + Span.covered(of, span.lastTime(), until);
+    long last = Math.min(includesEnd && end == until ? end : end - 1, range.last());
     if (last < range.first() || end == Long.MIN_VALUE) {
       return;
     }

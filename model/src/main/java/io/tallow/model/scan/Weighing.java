@@ -2,6 +2,7 @@ package io.tallow.model.scan;
 
 import io.tallow.model.expression.Expression;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,30 @@ public record Weighing(
   /** Whether the sample after the range matters. It lets a value hold beyond the present. */
   public boolean needsNextSample(Aggregate measure) {
     return measure.function() == Aggregate.Function.LINEAR_SPAN || now < last;
+  }
+
+  /**
+   * The farthest time on one side of the range at which a sample can still matter to a measure. A
+   * held value's next sample matters at any distance, since it lets the value hold beyond the
+   * present.
+   */
+  private long reach(Aggregate measure, boolean before) {
+    long gap = measure.maxGap();
+    if (before) {
+      long start = Math.min(from, first);
+      return gap == 0 || start - gap > start ? Long.MIN_VALUE : start - gap;
+    }
+    return gap == 0 || last + gap < last || measure.function() != Aggregate.Function.LINEAR_SPAN
+        ? Long.MAX_VALUE
+        : last + gap;
+  }
+
+  /** The same for whichever of some measures reaches farthest. */
+  public long reach(List<Aggregate> measures, boolean before) {
+    return measures.stream()
+        .mapToLong(each -> reach(each, before))
+        .reduce(before ? Math::min : Math::max)
+        .orElseThrow();
   }
 
   long bucketOf(long time) {

@@ -1,5 +1,8 @@
 package io.tallow.model.version;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+
 /**
  * What a cluster does only from some version on. Until an operator turns that version on, nodes of
  * the release before may run, and must understand all that is sent and stored.
@@ -35,6 +38,9 @@ public enum Feature {
   /** The leader finds out whether a host loses large packets. */
   PACKET_TRIALS(6),
 
+  /** Time-weighted aggregates take a longest gap, and can give the time that counted. */
+  GAPS(6),
+
   /** The catalog holds alerts. */
   ALERTS(6),
 
@@ -47,6 +53,13 @@ public enum Feature {
 
   Feature(int since) {
     this.since = since;
+  }
+
+  /** The error for a user who asks for a feature that is not on yet. */
+  public static TallowException refusal(String what) {
+    return new TallowException(
+        ErrorCode.NOT_SUPPORTED,
+        what + " needs a later cluster version; run `tallow cluster version --turn-on` first");
   }
 
   public boolean isOn(int clusterVersion) {

@@ -8,6 +8,7 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.version.Feature;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -36,6 +37,11 @@ abstract class ForwardingBackend implements Backend {
   @Override
   public @Nullable Database database(long id) {
     return cluster.database(id);
+  }
+
+  @Override
+  public boolean isOn(Feature feature) {
+    return cluster.isOn(feature);
   }
 
   @Override

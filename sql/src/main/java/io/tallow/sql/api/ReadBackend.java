@@ -10,6 +10,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
+import io.tallow.model.version.Feature;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -58,6 +59,11 @@ public interface ReadBackend {
   }
 
   int regionCount(TableSchema table);
+
+  /** Whether the cluster's version has the feature, as far as this gateway has heard. */
+  default boolean isOn(Feature feature) {
+    return true;
+  }
 
   /**
    * Completes once the copy of the catalog is at least as new as the coordinator's was at the call.

@@ -42,6 +42,9 @@ final class Aggregates {
 
   /** Returns null if the function is not an aggregate. */
   @Nullable Expression bind() {
+    if (TimeWeightedCalls.NAMES.contains(call.name())) {
+      return new TimeWeightedCalls(arguments, this::add).bind();
+    }
     return switch (call.name()) {
       case "count" -> count();
       case "sum" -> {
@@ -67,8 +70,6 @@ final class Aggregates {
           add(new Reduction.Percentile(List.of(one().get(0, DOUBLE)), 0.5, true, false));
       case "percentile_cont" -> percentile(true);
       case "percentile_disc" -> percentile(false);
-      case "time_weighted_avg", "integral", "duration_where", "counter_increase" ->
-          new TimeWeightedCalls(arguments, this::add).bind();
       case "mode" -> mode();
       case "approx_percentile" -> approximatePercentile();
       case "array_agg" -> {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the arguments of a call that names some of them into their places. */
 final class NamedArguments {
@@ -37,8 +38,9 @@ final class NamedArguments {
 
   static Syntax.Call positional(Syntax.Call call) {
     boolean hasDefaults = call.name().equals("make_interval") && call.arguments().size() < 7;
-    if (!hasDefaults
-        && call.arguments().stream().noneMatch(Syntax.NamedArgument.class::isInstance)) {
+    if (TimeWeightedCalls.NAMES.contains(call.name())
+        || (!hasDefaults
+            && call.arguments().stream().noneMatch(Syntax.NamedArgument.class::isInstance))) {
       return call;
     }
     List<String> names = PARAMETERS.getOrDefault(call.name(), List.of());
@@ -74,6 +76,33 @@ final class NamedArguments {
       }
     }
     return Syntax.Call.of(call.name(), arguments);
+  }
+
+  /**
+   * The one argument that a call may name, or null. It has no place, so it can follow any number of
+   * the others.
+   */
+  static @Nullable Syntax option(Syntax.Call call, String name) {
+    Syntax value = null;
+    for (Syntax argument : call.arguments()) {
+      if (argument instanceof Syntax.NamedArgument named) {
+        if (!named.name().equals(name)) {
+          throw mistake(call, "takes only \"" + name + "\" by name");
+        }
+        if (value != null) {
+          throw mistake(call, "was given \"" + name + "\" twice");
+        }
+        value = named.value();
+      }
+    }
+    return value;
+  }
+
+  /** The call's name and the arguments that it does not name. */
+  static Syntax.Call unnamed(Syntax.Call call) {
+    return Syntax.Call.of(
+        call.name(),
+        call.arguments().stream().filter(each -> !(each instanceof Syntax.NamedArgument)).toList());
   }
 
   /** A place can stand for several parameters, which only their types tell apart. */

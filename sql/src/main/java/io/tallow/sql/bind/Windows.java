@@ -95,7 +95,13 @@ final class Windows {
   /** They come first: they may hold aggregates of the query itself, or give parameters types. */
   private static Syntax.Call withBoundInputs(Binder binder, Syntax.Call call) {
     UnaryOperator<Syntax> bound =
-        each -> each instanceof Syntax.Star ? each : binder.boundIfTyped(each);
+        each ->
+            switch (each) {
+              case Syntax.Star _ -> each;
+              case Syntax.NamedArgument(String name, Syntax value) ->
+                  new Syntax.NamedArgument(name, binder.boundIfTyped(value));
+              default -> binder.boundIfTyped(each);
+            };
     return new Syntax.Call(
         call.name(),
         call.arguments().stream().map(bound).toList(),

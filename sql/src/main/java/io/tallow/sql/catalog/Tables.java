@@ -12,6 +12,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import io.tallow.model.draft.StagedName;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.version.Feature;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
@@ -226,6 +227,18 @@ public final class Tables {
       requireFresh();
     }
     return new Viewed(table, view);
+  }
+
+  /**
+   * Refuses what older nodes could not read, once a fresh catalog has confirmed the version.
+   *
+   * @param what names the feature for the user
+   */
+  public void require(Feature feature, String what) {
+    if (!backend.isOn(feature)) {
+      requireFresh();
+      throw Feature.refusal(what);
+    }
   }
 
   private void requireFresh() {

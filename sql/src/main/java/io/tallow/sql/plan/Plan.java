@@ -70,8 +70,13 @@ public sealed interface Plan {
       ScanPlan.Groups then)
       implements Plan {}
 
-  /** The scan's row of each series that is next to a time: its tags, its time and its columns. */
-  record Nearest(Scan scan, List<ValueType> types, boolean before, long edge) implements Plan {}
+  /**
+   * The scan's row of each series that is next to a time: its tags, its time and its columns.
+   *
+   * @param reach rows that lie beyond this time are not looked for
+   */
+  record Nearest(Scan scan, List<ValueType> types, boolean before, long edge, long reach)
+      implements Plan {}
 
   /**
    * Sorts, and keeps only the rows from position {@code skip} up to {@code keep}. Without

@@ -68,7 +68,10 @@ public final class PlanText {
           add(
               "Each series' row "
                   + (nearest.before() ? "before " : "after ")
-                  + Timestamps.format(nearest.edge(), ZoneOffset.UTC),
+                  + Timestamps.format(nearest.edge(), ZoneOffset.UTC)
+                  + (nearest.reach() == Long.MIN_VALUE || nearest.reach() == Long.MAX_VALUE
+                      ? ""
+                      : ", as far as " + Timestamps.format(nearest.reach(), ZoneOffset.UTC)),
               nearest.scan(),
               indent);
       case Plan.Sort sort -> {
@@ -216,7 +219,8 @@ public final class PlanText {
         detail.accept("Group by: (" + texts(groups.keys(), names) + ")");
         for (Aggregate aggregate : groups.aggregates()) {
           String input = aggregate.input() == null ? "*" : text(aggregate.input(), names);
-          detail.accept("Aggregate: " + lower(aggregate.function()) + "(" + input + ")");
+          String gap = aggregate.maxGap() == 0 ? "" : ", max_gap " + aggregate.maxGap() + " ns";
+          detail.accept("Aggregate: " + lower(aggregate.function()) + "(" + input + gap + ")");
         }
       }
     }

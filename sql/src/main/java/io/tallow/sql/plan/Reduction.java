@@ -87,15 +87,37 @@ public sealed interface Reduction {
    * in a window then what tells the series apart.
    *
    * @param span says how the value runs between its samples
-   * @param mean whether the {@linkplain io.tallow.model.scan.Span#amount amount} is divided by its
-   *     nanoseconds
+   * @param maxGap see {@link Aggregate#maxGap}
    * @param fillsGaps whether buckets without rows are wanted too
    */
   record TimeWeighted(
-      List<Expression> inputs, Aggregate.Function span, boolean mean, long now, boolean fillsGaps)
+      List<Expression> inputs,
+      Aggregate.Function span,
+      long maxGap,
+      Gives gives,
+      long now,
+      boolean fillsGaps)
       implements Reduction {
+    /** What the aggregate makes of its spans. */
+    public enum Gives {
+      /** See {@link io.tallow.model.scan.Span#amount}. */
+      AMOUNT,
+      /** The nanoseconds that count. */
+      NANOS,
+      /** The amount divided by those. */
+      MEAN
+    }
+
+    /**
+     * Whether a mean over no time is that of the samples. With a longest gap it is null, since any
+     * number of samples may then lie too far apart to count.
+     */
+    public boolean takesInstants() {
+      return maxGap == 0;
+    }
+
     public Aggregate measure() {
-      return new Aggregate(span, inputs.getFirst(), null);
+      return new Aggregate(span, inputs.getFirst(), null, maxGap);
     }
 
     public Expression time() {
@@ -103,11 +125,11 @@ public sealed interface Reduction {
     }
 
     public TimeWeighted at(long otherNow) {
-      return new TimeWeighted(inputs, span, mean, otherNow, fillsGaps);
+      return new TimeWeighted(inputs, span, maxGap, gives, otherNow, fillsGaps);
     }
 
     public TimeWeighted fillingGaps() {
-      return new TimeWeighted(inputs, span, mean, now, true);
+      return new TimeWeighted(inputs, span, maxGap, gives, now, true);
     }
 
     @Override
@@ -117,7 +139,7 @@ public sealed interface Reduction {
 
     @Override
     public TimeWeighted withInputs(List<Expression> others) {
-      return new TimeWeighted(others, span, mean, now, fillsGaps);
+      return new TimeWeighted(others, span, maxGap, gives, now, fillsGaps);
     }
   }
 

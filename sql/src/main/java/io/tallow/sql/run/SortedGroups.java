@@ -74,10 +74,7 @@ final class SortedGroups {
           eachGroup(reduction, rows, groups, (run, result) -> collect(collected, run, result));
       case Reduction.TimeWeighted weighted ->
           eachGroup(
-              reduction,
-              rows,
-              groups,
-              (run, result) -> result.addDouble(WeighedRows.inFrame(weighted, run)));
+              reduction, rows, groups, (run, result) -> WeighedRows.inFrame(weighted, run, result));
     };
   }
 

@@ -6,6 +6,8 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.expression.VectorBuilder;
+import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Aggregator;
 import io.tallow.model.scan.NearestRows;
 import io.tallow.model.scan.ScanPlan;
@@ -103,6 +105,7 @@ final class WeighedRows {
             ((ScanPlan.RawRows) scan.output()).columns(),
             plan.before(),
             plan.edge(),
+            plan.reach(),
             each -> read(execution, new Plan.Scan(plan.scan().table(), each)))
         .find()
         .thenApply(columns -> new Page(columns, columns.getFirst().size(), true));
@@ -131,7 +134,8 @@ final class WeighedRows {
   /**
    * The aggregate of a window's frame. Each series runs from its first sample there to its last.
    */
-  static double inFrame(Reduction.TimeWeighted reduction, Page rows) {
+  static void inFrame(Reduction.TimeWeighted reduction, Page rows, VectorBuilder result) {
+    Aggregate measure = reduction.measure();
     List<Plan.SortKey> series =
         IntStream.range(2, reduction.inputs().size())
             .mapToObj(tag -> Plan.SortKey.ascending(tag, reduction.inputs().get(tag).type()))
@@ -146,24 +150,25 @@ final class WeighedRows {
     for (int row = 1; row < rows.size(); row++) {
       Span next = Span.ofSample(times[row], sorted.column(0), row);
       if (Arrays.binarySearch(starts, row) < 0) {
-        amount +=
-            Span.between(
-                reduction.measure(),
-                before.lastTime(),
-                before.lastValue(),
-                times[row],
-                next.firstValue());
-        nanos += Span.distance(before.lastTime(), times[row]);
+        long covered = Span.covered(measure, before.lastTime(), times[row]);
+        amount += Span.between(measure, covered, before.lastValue(), next.firstValue());
+        nanos += Span.unsigned(covered);
       }
       before = next;
     }
-    if (!reduction.mean()) {
-      return amount;
+    switch (reduction.gives()) {
+      case AMOUNT -> result.addDouble(amount);
+      case NANOS -> result.addDouble(nanos);
+      case MEAN -> {
+        if (nanos > 0) {
+          result.addDouble(amount / nanos);
+        } else if (reduction.takesInstants()) {
+          double[] values = ((Vector.Doubles) sorted.column(0)).values();
+          result.addDouble(Arrays.stream(values, 0, rows.size()).average().orElseThrow());
+        } else {
+          result.addNull();
+        }
+      }
     }
-    return nanos > 0
-        ? amount / nanos
-        : Arrays.stream(((Vector.Doubles) sorted.column(0)).values(), 0, rows.size())
-            .average()
-            .orElseThrow();
   }
 }

@@ -24,6 +24,7 @@ import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.Reductions;
 import io.tallow.sql.plan.ScanPlanner;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -208,18 +209,25 @@ final class NearbySamples {
             new ScanPlanner(table, Nodes.conditionsOf(requireNonNull(stored)))
                 .allRows(new LinkedHashSet<>(fields))
                 .plan();
-    Set<Plan> searches = new LinkedHashSet<>();
+    Map<ScanPlan, List<Aggregate>> seeking = new LinkedHashMap<>();
     for (Aggregate measure : measures) {
       ScanPlan candidates = all.scan();
       for (Expression part : partsOf(requireNonNull(measure.input()))) {
         candidates = isStored(part) ? candidates.wherePresent(table.inSchema(part)) : candidates;
       }
-      Plan.Scan scan = new Plan.Scan(all.table(), candidates);
-      searches.add(new Plan.Nearest(scan, types, true, weighing.first()));
-      if (weighing.needsNextSample(measure)) {
-        searches.add(new Plan.Nearest(scan, types, false, weighing.last()));
-      }
+      seeking.computeIfAbsent(candidates, _ -> new ArrayList<>()).add(measure);
     }
+    List<Plan> searches = new ArrayList<>();
+    seeking.forEach((candidates, back) -> {
+      Plan.Scan scan = new Plan.Scan(all.table(), candidates);
+      searches.add(
+          new Plan.Nearest(scan, types, true, weighing.first(), weighing.reach(back, true)));
+      List<Aggregate> ahead = back.stream().filter(weighing::needsNextSample).toList();
+      if (!ahead.isEmpty()) {
+        searches.add(
+            new Plan.Nearest(scan, types, false, weighing.last(), weighing.reach(ahead, false)));
+      }
+    });
     return new Plan.Concatenate(
         types, searches.stream().<Supplier<Plan>>map(each -> () -> each).toList());
   }

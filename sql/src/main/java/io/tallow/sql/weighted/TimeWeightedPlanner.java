@@ -165,19 +165,28 @@ public final class TimeWeightedPlanner {
       measures.add(reduction.measure());
     }
     int measure = measures.indexOf(reduction.measure());
-    Expression amount =
-        sum(Aggregate.Function.SUM, new Column(Weigher.Part.AMOUNT.of(measure), DOUBLE));
-    if (!reduction.mean()) {
-      return amount;
-    }
-    Expression nanos =
-        sum(Aggregate.Function.SUM, new Column(Weigher.Part.NANOS.of(measure), DOUBLE));
+    return switch (reduction.gives()) {
+      case AMOUNT -> total(Weigher.Part.AMOUNT, measure);
+      case NANOS -> total(Weigher.Part.NANOS, measure);
+      case MEAN -> mean(measure, reduction.takesInstants());
+    };
+  }
+
+  private Expression total(Weigher.Part part, int measure) {
+    return sum(Aggregate.Function.SUM, new Column(part.of(measure), DOUBLE));
+  }
+
+  private Expression mean(int measure, boolean takesInstants) {
+    Expression amount = total(Weigher.Part.AMOUNT, measure);
+    Expression nanos = total(Weigher.Part.NANOS, measure);
     return Expression.Call.of(
         Operation.CASE,
         DOUBLE,
         Expressions.test(Operation.GREATER, nanos, Constant.of(0.0)),
         Expression.Call.of(Operation.DIVIDE, DOUBLE, amount, nanos),
-        sum(Aggregate.Function.AVG, new Column(Weigher.Part.SAMPLE.of(measure), DOUBLE)));
+        takesInstants
+            ? sum(Aggregate.Function.AVG, new Column(Weigher.Part.SAMPLE.of(measure), DOUBLE))
+            : Constant.nullOf(DOUBLE));
   }
 
   private Expression sum(Aggregate.Function function, Column added) {
@@ -233,7 +242,7 @@ public final class TimeWeightedPlanner {
     List<Aggregate> spans =
         new ArrayList<>(List.of(new Aggregate(Aggregate.Function.COUNT, null, null)));
     for (Aggregate measure : withInputs(measures, table::inSchema)) {
-      spans.add(new Aggregate(measure.function(), measure.input(), table.inSchema(time)));
+      spans.add(measure.over(measure.input(), table.inSchema(time)));
     }
     return new ScanPlanner(table, Nodes.conditionsOf(group.input()))
         .giving(
@@ -292,8 +301,7 @@ public final class TimeWeightedPlanner {
   private static List<Aggregate> withInputs(
       Collection<Aggregate> aggregates, UnaryOperator<Expression> change) {
     return aggregates.stream()
-        .map(each ->
-            new Aggregate(each.function(), change.apply(requireNonNull(each.input())), null))
+        .map(each -> each.over(change.apply(requireNonNull(each.input())), null))
         .toList();
   }
 }

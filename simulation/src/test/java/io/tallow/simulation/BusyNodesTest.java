@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
 import io.tallow.wire.Briefing;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
@@ -33,6 +34,37 @@ final class BusyNodesTest {
     stage.world.runFor(Duration.ofSeconds(25));
 
     assertThat(stage.results("failover")).isEmpty();
+  }
+
+  @Test
+  void aNodeThatStaysBehindAndCannotReachItsDisksIsFailedOver() {
+    Machine owner = stage.owner(stage.region());
+    keepBehind(owner, Duration.ofMillis(200));
+    stage.world.runFor(Duration.ofSeconds(2));
+    stage.world.links().allowRelays(false);
+    stage.cut(List.of(owner), Role.DISK);
+
+    stage.world.runFor(Duration.ofSeconds(8));
+    assertThat(stage.results("failover")).isEmpty();
+    stage.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(stage.owners()).doesNotContain(stage.firstOwner);
+  }
+
+  @Test
+  void aNodeThatStaysBehindAndIgnoresItsOrdersLosesItsRegions() {
+    long lease = stage.state().node(stage.bystander).lease();
+    keepBehind(stage.world.machine(stage.bystander), Duration.ofMillis(200));
+    stage.world.runFor(Duration.ofSeconds(2));
+    stage.cluster.holdStorageRequests(request ->
+        request instanceof StorageRequest.ApplyRegions orders && orders.lease() == lease);
+    stage.start(new Operation.MoveRegion(stage.region().id(), stage.bystander));
+
+    stage.world.runFor(Duration.ofSeconds(15));
+    assertThat(stage.results("failover")).isEmpty();
+    stage.until("its failover", () -> !stage.results("failover").isEmpty());
+
+    stage.awaitService();
   }
 
   @Test

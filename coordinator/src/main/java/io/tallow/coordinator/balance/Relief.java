@@ -87,9 +87,9 @@ public final class Relief {
           || last.epoch() != region.epoch()
           || !owner.isLive()
           || (liveness.seemsLinkFull() && !context.stalledOpenings().isStalled(region))
-          || fitness.isBehind(owner.node().name())) {
+          || fitness.isStrained()) {
         last = new Opening(region.epoch(), now, deadline);
-      } else if (now - last.since() > deadline
+      } else if (fitness.unexcused(owner.node().name(), now - last.since()) > deadline
           && tries++ < MOST_TRIES_A_ROUND
           && move(region, MoveRegion::unopened)) {
         last = new Opening(region.epoch(), now, 2 * deadline);

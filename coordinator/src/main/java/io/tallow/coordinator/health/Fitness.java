@@ -86,10 +86,15 @@ public final class Fitness {
         .toList();
   }
 
-  /** Whether the node, or most of the cluster, has more work than time. */
-  public boolean isBehind(String node) {
+  /** Whether most storage nodes have more work than time, so that none could help another. */
+  public boolean isStrained() {
+    return health.strained;
+  }
+
+  /** The part of a wait for the node, in nanoseconds, that being behind does not excuse. */
+  public long unexcused(String node, long waited) {
     NodeWatch watch = health.find(node);
-    return health.strained || (watch != null && health.isBehind(watch));
+    return watch == null ? waited : waited - health.excusedOf(waited, watch);
   }
 
   /** In percent, how much of the last few seconds the node's loop ran or waited for a core. */

@@ -270,6 +270,15 @@ final class Health {
     return now - node.behindAt < SECOND / 2;
   }
 
+  /**
+   * How much of a wait that has lasted so long is put down to the node's work: all until it was
+   * last behind, up to a limit. Beyond that, its clients are better off with another node.
+   */
+  long excusedOf(long waited, NodeWatch node) {
+    long sinceBehind = isUp(node) ? Math.max(0, now - node.behindAt - SECOND / 2) : 0;
+    return Math.clamp(waited - sinceBehind, 0, 2 * patience);
+  }
+
   /** It outlasts the observers' memory of late answers, and does not fade while none comes. */
   boolean isBusy(NodeWatch node) {
     return Math.min(now, node.dueAt) - node.busyAt < 8 * SECOND;

@@ -49,6 +49,12 @@ final class OwnLink {
     return now - expectedAt < MEMORY;
   }
 
+  String reason(long now) {
+    return isExpectedFull(now)
+        ? "every node needs the coordinators"
+        : "answers came late from " + lateAt.keySet().stream().map(host -> host.name).toList();
+  }
+
   boolean seemsFull(long now) {
     return isExpectedFull(now)
         || (lateAt.size() > FEW_HOSTS && now - lateAt.firstEntry().getValue() < MEMORY);

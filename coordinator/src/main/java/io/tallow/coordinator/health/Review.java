@@ -252,10 +252,12 @@ final class Review {
     if (now - node.dueAt > patienceWith(node)) {
       return dead("it does not answer the leader");
     }
-    if (node.uselessSince != NEVER && (disksAreToBlame || health.isBehind(node))) {
+    if (node.uselessSince != NEVER
+        && (disksAreToBlame || (health.strained && health.isBehind(node)))) {
       node.uselessSince = now;
     }
-    if (node.uselessSince != NEVER && now - node.uselessSince > limit) {
+    long useless = node.uselessSince == NEVER ? 0 : now - node.uselessSince;
+    if (useless - health.excusedOf(useless, node) > limit) {
       return dead("it cannot reach its disks");
     }
     Finding finding = blame.of(node);

@@ -24,6 +24,7 @@ public final class Watchdog {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
   private static final int NODES_A_TICK = 300;
   private static final int MOST_TICKS_SKIPPED = 8;
+  private static final long LINK_LOG_GAP = 5 * Health.SECOND;
 
   private final Term term;
   private final ClusterState state;
@@ -36,6 +37,8 @@ public final class Watchdog {
   private final Map<NodeWatch, HealthState> logged = new HashMap<>();
   private int ticksSinceReview;
   private boolean anyDoomed;
+  private boolean wasLinkFull;
+  private long linkLoggedAt = Health.NEVER;
 
   public Watchdog(
       Term term,
@@ -101,6 +104,7 @@ public final class Watchdog {
     fitness.review();
     observers.askAboutTheSilent(health.nodes());
     health.nodes().forEach(this::log);
+    logLink();
     List<Lease> doomed =
         health.nodes().stream()
             .filter(NodeWatch::isDead)
@@ -208,6 +212,18 @@ public final class Watchdog {
   private boolean hasRegions(Lease lease) {
     return state.regions().countOwnedBy(lease.id()) > 0
         || !state.regions().promisedTo(lease.id()).isEmpty();
+  }
+
+  private void logLink() {
+    if (health.seemsLinkFull() != wasLinkFull && health.now - linkLoggedAt >= LINK_LOG_GAP) {
+      wasLinkFull = !wasLinkFull;
+      linkLoggedAt = health.now;
+      if (wasLinkFull) {
+        LOG.info("the leader's link seems full: {}", health.ownLink.reason(health.now));
+      } else {
+        LOG.info("the leader's link no longer seems full");
+      }
+    }
   }
 
   /** A death shows as a revocation, and suspicion comes and goes too often to be worth a line. */

@@ -9,12 +9,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Records why each lease was lost, and when all its regions served again. That is later than the
  * end of its procedure, which only assigns them.
  */
 final class FailoverHistory {
+  private static final Logger LOG = LoggerFactory.getLogger(FailoverHistory.class);
+
   private record Unfinished(Failover failover, Queue<Long> regions, boolean isInherited) {}
 
   private final Workspace workspace;
@@ -75,8 +79,16 @@ final class FailoverHistory {
     boolean isServed =
         areServed(watched.regions()) && (!watched.isInherited() || areServed(inherited));
     if (isServed) {
-      workspace.change(
-          new Change.FailoverNoted(watched.failover().finishedAt(workspace.wallClockMillis())));
+      Failover done = watched.failover().finishedAt(workspace.wallClockMillis());
+      workspace.change(new Change.FailoverNoted(done));
+      if (done.regions() > 0) {
+        LOG.info(
+            "the {} regions of {} (lease {}) are open again, {} ms after the revocation",
+            done.regions(),
+            done.node(),
+            done.lease(),
+            done.finishedAtMillis() - done.startedAtMillis());
+      }
     }
     return isServed;
   }

@@ -2,7 +2,6 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
-import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -455,7 +454,8 @@ final class Reconciler {
     boolean releasing = open.stream().anyMatch(r -> r.tenure().goal() == RegionSpec.Goal.RELEASE);
     long since = (answered && !releasing) || !isHeard(lease) ? term.nanoTime() : attempt.since();
     Duration deadline = workspace.liveness().seemsLinkFull() ? DEADLINE_ON_A_FULL_LINK : DEADLINE;
-    if (term.nanoTime() - since > deadline.toNanos()) {
+    long waited = workspace.fitness().unexcused(lease.node().name(), term.nanoTime() - since);
+    if (waited > deadline.toNanos()) {
       membership.revoke(
           lease.id(), answered ? "it did not release a region" : "it ignores its orders");
     }
@@ -476,11 +476,11 @@ final class Reconciler {
         && working.tenure().changedAt() <= index;
   }
 
-  /** A node that is not heard is the watchdog's business, and one that is behind gets time. */
+  /** A node that is not heard is the watchdog's business, and under strain nobody could help. */
   private boolean isHeard(Lease lease) {
     Liveness liveness = workspace.liveness();
-    Fitness fitness = workspace.fitness();
-    String node = lease.node().name();
-    return liveness.isUp(node) && !fitness.isBehind(node) && liveness.canSeal(lease);
+    return liveness.answersAs(lease.node())
+        && !workspace.fitness().isStrained()
+        && liveness.canSeal(lease);
   }
 }

@@ -202,6 +202,15 @@ final class SimulatedCluster {
     consensus.shrinkToOneMember();
   }
 
+  /** Gives so many hosts one core each, and returns those by the host's name. */
+  Map<String, Cores> deployOnSingleCores(int hosts) {
+    for (int host = 1; host <= hosts; host++) {
+      cores.put("host-" + host, new Cores(world, 1));
+    }
+    deployOn(Map.copyOf(cores));
+    return cores;
+  }
+
   void deployOnAmpleCores() {
     deployOn(hosts().stream().collect(Collectors.toMap(host -> host, _ -> new Cores(world, 4))));
   }

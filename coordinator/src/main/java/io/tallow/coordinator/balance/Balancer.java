@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Every few seconds, splits the regions that are too much for a node, or else takes work off nodes
@@ -32,10 +34,11 @@ import java.util.stream.Collectors;
  * left alone, since rates waver and every move has a cost.
  */
 public final class Balancer {
+  private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
   private static final Duration PERIOD = Duration.ofSeconds(5);
 
   /** A region that has been moved, or whose split was tried, is left alone for this long. */
-  private static final Duration REST = Duration.ofMinutes(5);
+  static final Duration REST = Duration.ofMinutes(5);
 
   private static final int SPLITS_A_ROUND = 4;
 
@@ -118,7 +121,7 @@ public final class Balancer {
     // So would moves among the survivors of a host that is only restarting, unless one of them has
     // inherited more than it can serve.
     if (fitness.isRecovering(PERIOD.multipliedBy(3))) {
-      start(relief(leases, lease -> fitness.load(lease.node().name()), ROOMY));
+      relieve(leases, lease -> fitness.load(lease.node().name()), ROOMY);
       return;
     }
     double usualRate = survey.usualRate(leases);
@@ -161,11 +164,15 @@ public final class Balancer {
             Fitness.SATURATED * survey.of(lease).rate() / tooMuch);
   }
 
-  /** Plans moves from saturated nodes to those whose load is below a bound. */
-  private List<Move> relief(List<Lease> leases, ToDoubleFunction<Lease> load, double bound) {
+  /** Moves regions from saturated nodes to those with less load than a bound, if it can. */
+  private boolean relieve(List<Lease> leases, ToDoubleFunction<Lease> load, double bound) {
     List<Carrier> byWork =
         leases.stream().map(lease -> byWork(lease, load.applyAsDouble(lease), bound)).toList();
-    return MovePlanner.plan(byWork, mostMoves(), new TenantSpread(state.regions()), List.of());
+    List<Move> moves =
+        MovePlanner.plan(byWork, mostMoves(), new TenantSpread(state.regions()), List.of());
+    moves.forEach(move -> cures.noteOverloaded(state.regions().get(move.regionId()).lease()));
+    start(moves, "off saturated nodes");
+    return !moves.isEmpty();
   }
 
   private int mostMoves() {
@@ -174,8 +181,7 @@ public final class Balancer {
 
   private void move(List<Lease> leases, double usualRate) {
     ToDoubleFunction<Lease> load = loadOf(usualRate);
-    List<Move> moves = relief(leases, load, Double.MAX_VALUE);
-    if (moves.isEmpty()) {
+    if (!relieve(leases, load, Double.MAX_VALUE)) {
       Set<Long> due =
           givers.next(leases, lease -> state.regions().countOwnedBy(lease.id())).stream()
               .map(Lease::id)
@@ -185,12 +191,16 @@ public final class Balancer {
               .map(l -> byCount(l, due.contains(l.id()), load.applyAsDouble(l)))
               .toList();
       TenantSpread spread = new TenantSpread(state.regions());
-      moves = MovePlanner.plan(byCount, mostMoves(), spread, tenantsToGather(spread));
+      start(
+          MovePlanner.plan(byCount, mostMoves(), spread, tenantsToGather(spread)),
+          "to even out their numbers or gather a tenant");
     }
-    start(moves);
   }
 
-  private void start(List<Move> moves) {
+  private void start(List<Move> moves, String purpose) {
+    if (!moves.isEmpty()) {
+      LOG.info("moving {} regions {}", moves.size(), purpose);
+    }
     for (Move move : moves) {
       rest(move.regionId());
       planned.add(state.regions().get(move.regionId()), move.target());
@@ -215,8 +225,9 @@ public final class Balancer {
 
   private Carrier byCount(Lease lease, boolean mayGive, double load) {
     int regions = state.regions().countOwnedBy(lease.id());
-    return carrier(
-        lease, mayGive, cures.admits(Cure.BALANCE, lease.id()) && load < ROOMY, regions, _ -> 1);
+    boolean receives =
+        cures.admits(Cure.BALANCE, lease.id()) && load < ROOMY && !cures.wasOverloaded(lease.id());
+    return carrier(lease, mayGive, receives, regions, _ -> 1);
   }
 
   private Carrier carrier(

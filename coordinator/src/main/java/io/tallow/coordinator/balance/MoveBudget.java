@@ -77,6 +77,7 @@ public final class MoveBudget {
   private final Map<Long, Integer> freeOn = new HashMap<>();
 
   private final Map<Long, Long> givenAt = new HashMap<>();
+  private final Map<Long, Long> overloadedAt = new HashMap<>();
 
   private final Set<Long> opening = new HashSet<>();
   private Places places = new Places(0);
@@ -137,6 +138,7 @@ public final class MoveBudget {
     places =
         new Places(executor.backlog() > LARGEST_BACKLOG ? Math.min(total, FEWEST_PLACES) : total);
     givenAt.values().removeIf(time -> now - time > LONGEST_STAY_NANOS);
+    overloadedAt.values().removeIf(time -> now - time > Balancer.REST.toNanos());
     for (UnderWay cure : byRegion.values()) {
       if (now - cure.since() < LONGEST_STAY_NANOS) {
         take(cure.kind(), cure.target());
@@ -231,6 +233,16 @@ public final class MoveBudget {
   /** Such a lease may be busy only because it is still opening and warming what it was given. */
   boolean hasJustGiven(long lease) {
     return givenAt.containsKey(lease);
+  }
+
+  /** The lease gives up regions because it has too little time for them. */
+  void noteOverloaded(long lease) {
+    overloadedAt.put(lease, term.nanoTime());
+  }
+
+  /** Such a lease has few regions for a reason, and evening out the numbers would undo its cure. */
+  boolean wasOverloaded(long lease) {
+    return overloadedAt.containsKey(lease);
   }
 
   boolean isMoving(Region region) {

@@ -26,13 +26,28 @@ import java.util.function.Function;
 public final class Relief {
   private static final long FIRST_DEADLINE_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /** Relays serve a node that is cut off, and a starved one may soon have given up enough. */
+  /** Relays serve a node that is cut off, and a starved one has no time for more. */
   private static final int MOVES_AT_ONCE_WITHOUT_HASTE = 4;
 
   /** A try may look at every lease, and after a blackout every region may be opening. */
   private static final int MOST_TRIES_A_ROUND = 64;
 
   private record Opening(long epoch, long since, long deadlineNanos) {}
+
+  /**
+   * A lease's time without enough cores. Most such spells pass within seconds, and a region serves
+   * nothing while a starved owner releases it. So the owner gives up an eighth of its regions at
+   * first, and that share doubles whenever fresh reports show that it was not enough.
+   */
+  private record Spell(long since, int regions) {
+    static final long STEP_NANOS = Duration.ofSeconds(3).toNanos();
+    static final int DOUBLINGS = 3;
+
+    int regionsToKeep(long now) {
+      long halvings = Math.max(0, DOUBLINGS - (now - since) / STEP_NANOS);
+      return regions - Math.ceilDiv(regions, 1 << halvings);
+    }
+  }
 
   private final Term term;
   private final Context context;
@@ -41,6 +56,7 @@ public final class Relief {
   private final Fitness fitness;
   private final MoveBudget cures;
   private final PlannedMoves planned;
+  private final Map<Long, Spell> spells = new HashMap<>();
   private Map<Long, Opening> openings = new HashMap<>();
 
   public Relief(Term term, Context context, MoveBudget cures, PlannedMoves planned) {
@@ -61,7 +77,9 @@ public final class Relief {
     start();
     cures.renew();
     moveUnopened();
-    fitness.leasesStandingAside().forEach(this::relieve);
+    List<Lease> standingAside = fitness.leasesStandingAside();
+    spells.keySet().retainAll(standingAside.stream().map(Lease::id).toList());
+    standingAside.forEach(this::relieve);
 
     if (context.config().autoBalance()) {
       state.regions().homes().forEach(this::handBack);
@@ -104,6 +122,12 @@ public final class Relief {
     long moving = regions.stream().filter(planned::includes).count();
     HealthState verdict = liveness.finding(lease.node().name()).verdict();
     long atOnce = verdict == HealthState.SLOW ? regions.size() : MOVES_AT_ONCE_WITHOUT_HASTE;
+    if (verdict == HealthState.STARVED) {
+      long now = term.nanoTime();
+      Spell spell = spells.computeIfAbsent(lease.id(), _ -> new Spell(now, regions.size()));
+      atOnce = Math.min(atOnce, regions.size() - spell.regionsToKeep(now));
+      cures.noteOverloaded(lease.id());
+    }
     for (Region region : byGroup(regions)) {
       if (moving < atOnce
           && !region.hidden()

@@ -53,9 +53,6 @@ final class NodeWatch {
   /** When its rounds to the disks last did not stand out as slow. */
   long nearDisksAt = NEVER;
 
-  /** When this leader last granted it a lease. */
-  long leasedAt = NEVER;
-
   /** When the evidence last began to say that it is dead. */
   long deadSince = NEVER;
 

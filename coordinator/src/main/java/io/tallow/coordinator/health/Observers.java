@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * counts against it, so a leader that is itself deaf or slow gives up on nobody.
  */
 final class Observers {
-  /** Beside the other coordinators, which are idle and connected to every node. */
+  /** Beside the other coordinators, which are idle. */
   private static final int OTHERS = 1;
 
   private static final int DRAWS = 8;
@@ -32,9 +32,11 @@ final class Observers {
   private final ClusterState state;
   private final Health health;
   private final NodeIdentity self;
+  private final Deputies deputies;
   private final Map<String, Long> askedAt = new HashMap<>();
 
-  Observers(Term term, ClusterState state, Health health, NodeIdentity self) {
+  Observers(Term term, ClusterState state, Health health, NodeIdentity self, Deputies deputies) {
+    this.deputies = deputies;
     this.term = term;
     this.state = state;
     this.health = health;
@@ -67,6 +69,10 @@ final class Observers {
         .filter(peer -> isApart(peer, silent))
         .forEach(chosen::add);
     int wanted = chosen.size() + OTHERS;
+    NodeIdentity deputy = deputyOf(silent);
+    if (deputy != null && isApart(deputy, silent)) {
+      chosen.add(deputy);
+    }
     NodeIdentity lastResort = self;
     for (int draw = 0; draw < DRAWS && chosen.size() < wanted; draw++) {
       NodeWatch drawn = drawNear(silent);
@@ -83,6 +89,17 @@ final class Observers {
       }
     }
     return chosen.isEmpty() ? List.of(lastResort) : chosen;
+  }
+
+  /**
+   * The coordinators seldom talk to the nodes of a cell, and a first packet may take seconds. Only
+   * the way through the deputy is in constant use.
+   */
+  private @Nullable NodeIdentity deputyOf(NodeIdentity silent) {
+    Node node = silent.role() == Role.GATEWAY ? null : state.findNode(silent.name());
+    NodeIdentity deputy = node == null ? null : deputies.of(node);
+    NodeWatch watch = deputy == null ? null : health.find(deputy.name());
+    return watch != null && health.isUp(watch) ? deputy : null;
   }
 
   /**

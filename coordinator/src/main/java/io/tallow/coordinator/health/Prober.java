@@ -263,7 +263,7 @@ public final class Prober {
 
   /** Gives a node a full period from now, while its new lease commits. */
   public void leaseGranted(NodeIdentity node) {
-    expect(node, health.now).watch.leasedAt = health.now;
+    expect(node, health.now);
     blackout.leaseGranted(node.name());
   }
 

@@ -32,6 +32,7 @@ public final class Watchdog {
   private final Fitness fitness;
   private final Health health;
   private final CoordinatorConfig config;
+  private final Prober prober;
   private final Observers observers;
   private final BiConsumer<Long, String> revoke;
   private final Map<NodeWatch, HealthState> logged = new HashMap<>();
@@ -46,7 +47,9 @@ public final class Watchdog {
       Liveness liveness,
       Fitness fitness,
       CoordinatorConfig config,
+      Prober prober,
       BiConsumer<Long, String> revoke) {
+    this.prober = prober;
     this.term = term;
     this.state = state;
     this.liveness = liveness;
@@ -54,11 +57,11 @@ public final class Watchdog {
     this.config = config;
     this.revoke = revoke;
     health = liveness.health;
-    observers = new Observers(term, state, health, config.self());
+    observers = new Observers(term, state, health, config.self(), prober.deputies());
   }
 
-  public void start(Prober prober) {
-    term.every(Health.REVIEW_PERIOD, () -> tick(prober));
+  public void start() {
+    term.every(Health.REVIEW_PERIOD, this::tick);
   }
 
   /** The last leader's host has waited for an election, and should not wait for a review too. */
@@ -79,7 +82,7 @@ public final class Watchdog {
    * A large cluster is reviewed only as often as its hosts answer, unless a verdict of death may be
    * near. Some of its nodes are always late, so that takes an observer that has missed one too.
    */
-  private void tick(Prober prober) {
+  private void tick() {
     liveness.advanceClock();
     prober.reviewCells();
     List<HostWatch> lateHosts =
@@ -187,7 +190,7 @@ public final class Watchdog {
   private boolean isDoomed(Lease lease) {
     NodeWatch node = health.find(lease.node().name());
     // The prober reports a process that is gone, and sooner.
-    if (!lease.isLive() || node == null || node.gone || !node.isDead() || isOnlyStarting(node)) {
+    if (!lease.isLive() || node == null || node.gone || !node.isDead() || canWait(node)) {
       return false;
     }
     // One that answers but cannot write keeps its lease if no other node would do better.
@@ -198,14 +201,14 @@ public final class Watchdog {
   }
 
   /**
-   * A node that has just taken its lease may be loading its code on a full core. While it has no
-   * region, a failover would help nobody, and only make it start again. One that has answered under
-   * this lease still goes together with silent neighbours that have regions.
+   * While a node has no region, a failover would help nobody, and only make it start again. It may
+   * be loading its code, or have been emptied because its host is starved. One that has answered
+   * under this lease still goes together with silent neighbours that have regions.
    */
-  private boolean isOnlyStarting(NodeWatch node) {
+  private boolean canWait(NodeWatch node) {
     Stream<NodeWatch> silent =
         node.reply == null ? Stream.of(node) : node.host.nodes.stream().filter(NodeWatch::isDead);
-    return health.now - node.leasedAt < Review.LONGEST_WAIT
+    return health.now - node.deadSince < Review.LONGEST_WAIT
         && silent.flatMap(this::leaseOf).noneMatch(this::hasRegions);
   }
 
@@ -230,7 +233,12 @@ public final class Watchdog {
   private void log(NodeWatch node) {
     HealthState verdict = node.finding.verdict();
     if (verdict.isImpaired() && logged.put(node, verdict) != verdict) {
-      LOG.warn("{} is {}: {}", node.identity.name(), verdict.label(), node.finding.reason());
+      LOG.warn(
+          "{} is {}: {}. {}",
+          node.identity.name(),
+          verdict.label(),
+          node.finding.reason(),
+          node.cores());
     } else if (verdict == HealthState.HEALTHY && !logged.isEmpty() && logged.remove(node) != null) {
       LOG.info("{} is healthy again", node.identity.name());
     }

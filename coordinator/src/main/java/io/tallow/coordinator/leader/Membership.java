@@ -68,7 +68,8 @@ final class Membership implements Prober.Listener {
             workspace.fitness(),
             workspace.clock(),
             this);
-    watchdog = new Watchdog(term, state, liveness, workspace.fitness(), config, this::revoke);
+    watchdog =
+        new Watchdog(term, state, liveness, workspace.fitness(), config, prober, this::revoke);
   }
 
   Deputies deputies() {
@@ -77,7 +78,7 @@ final class Membership implements Prober.Listener {
 
   void start(@Nullable Predecessor predecessor) {
     prober.start(predecessor);
-    watchdog.start(prober);
+    watchdog.start();
     if (predecessor != null) {
       watchdog.checkOnceSilentEnough(predecessor);
       predecessor.missed().thenRun(workspace.priorities()::failoverBegins);

@@ -25,11 +25,14 @@ final class RestlessHostsTest {
   private final Map<String, Cores> cores = new TreeMap<>();
 
   @Test
-  void aShortSpellWithoutCoresMovesFewRegionsAndNoneBack() {
+  void shortSpellsWithoutCoresMoveFewRegionsAndNoneBack() {
     Stage stage = onSmallHosts();
     int before = stage.regionsOn("storage-6");
 
-    starve(stage, Duration.ofSeconds(6));
+    starve(stage, Duration.ofSeconds(5));
+    stage.world.runFor(Duration.ofSeconds(15));
+    assertThat(stage.results("move_region")).isEmpty();
+    starve(stage, Duration.ofSeconds(9));
     int left = stage.regionsOn("storage-6");
     stage.world.runFor(Duration.ofSeconds(90));
 

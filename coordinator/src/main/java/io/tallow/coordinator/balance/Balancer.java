@@ -66,6 +66,7 @@ public final class Balancer {
   private final Map<Long, Long> restingUntil = new HashMap<>();
   private final RoundRobin givers = new RoundRobin(REGIONS_A_ROUND);
   private final RoundRobin tenants = new RoundRobin(REGIONS_A_ROUND);
+  private Set<Long> saturated = Set.of();
   private int regionsLastRound;
   private boolean splitLastRound;
 
@@ -111,6 +112,10 @@ public final class Balancer {
       return;
     }
     survey.refresh(leases, PERIOD);
+    double usualRate = survey.usualRate(leases);
+    ToDoubleFunction<Lease> load = loadOf(usualRate);
+    Set<Long> saturatedBefore = saturated;
+    saturated = leases.stream().filter(lease -> load.applyAsDouble(lease) > Fitness.SATURATED).map(Lease::id).collect(Collectors.toSet());
     // New tables fill the emptiest nodes anyway, so moves during a bulk creation would be wasted.
     int regions = state.regions().countOwned();
     boolean growing = regions > GROWTH * regionsLastRound;
@@ -121,14 +126,13 @@ public final class Balancer {
     // So would moves among the survivors of a host that is only restarting, unless one of them has
     // inherited more than it can serve.
     if (fitness.isRecovering(PERIOD.multipliedBy(3))) {
-      relieve(leases, lease -> fitness.load(lease.node().name()), ROOMY);
+      relieve(leases, saturated, lease -> fitness.load(lease.node().name()), ROOMY);
       return;
     }
-    double usualRate = survey.usualRate(leases);
     // Splits may all fail, so moves come first after a round of them.
     List<Region> due = dueForSplit(leases, usualRate);
     if (due.isEmpty() || splitLastRound) {
-      move(leases, usualRate);
+      move(leases, saturatedBefore, load);
     }
     splitLastRound = !due.isEmpty() && !planned.isBusy();
     if (splitLastRound) {
@@ -165,9 +169,9 @@ public final class Balancer {
   }
 
   /** Moves regions from saturated nodes to those with less load than a bound, if it can. */
-  private boolean relieve(List<Lease> leases, ToDoubleFunction<Lease> load, double bound) {
+  private boolean relieve(List<Lease> leases, Set<Long> mayGive, ToDoubleFunction<Lease> load, double bound) {
     List<Carrier> byWork =
-        leases.stream().map(lease -> byWork(lease, load.applyAsDouble(lease), bound)).toList();
+        leases.stream().map(lease -> byWork(lease, mayGive.contains(lease.id()), load.applyAsDouble(lease), bound)).toList();
     List<Move> moves =
         MovePlanner.plan(byWork, mostMoves(), new TenantSpread(state.regions()), List.of());
     moves.forEach(move -> cures.noteOverloaded(state.regions().get(move.regionId()).lease()));
@@ -179,9 +183,9 @@ public final class Balancer {
     return Math.min(MOVES_A_ROUND, cures.free(Cure.BALANCE));
   }
 
-  private void move(List<Lease> leases, double usualRate) {
-    ToDoubleFunction<Lease> load = loadOf(usualRate);
-    if (!relieve(leases, load, Double.MAX_VALUE)) {
+  /** A flush can saturate a small host for seconds, so relief waits for a second such round. */
+  private void move(List<Lease> leases, Set<Long> saturatedBefore, ToDoubleFunction<Lease> load) {
+    if (!relieve(leases, saturatedBefore, load, Double.MAX_VALUE)) {
       Set<Long> due =
           givers.next(leases, lease -> state.regions().countOwnedBy(lease.id())).stream()
               .map(Lease::id)
@@ -216,9 +220,9 @@ public final class Balancer {
                 : spread.leases(tenant).stream().mapToInt(state.regions()::countOwnedBy).sum());
   }
 
-  private Carrier byWork(Lease lease, double load, double bound) {
+  private Carrier byWork(Lease lease, boolean mayGive, double load, double bound) {
     double rate = survey.of(lease).rate();
-    boolean gives = load > Fitness.SATURATED && rate > 0 && !cures.hasJustGiven(lease.id());
+    boolean gives = mayGive && load > Fitness.SATURATED && rate > 0 && !cures.hasJustGiven(lease.id());
     boolean receives = cures.admits(Cure.BALANCE, lease.id()) && load < bound;
     return carrier(lease, gives, receives, load, region -> load * survey.rate(region) / rate);
   }

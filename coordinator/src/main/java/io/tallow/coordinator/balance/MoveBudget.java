@@ -235,12 +235,12 @@ public final class MoveBudget {
     return givenAt.containsKey(lease);
   }
 
-  /** The lease gives up regions because it has too little time for them. */
+  /** The lease has too little time for its regions. */
   void noteOverloaded(long lease) {
     overloadedAt.put(lease, term.nanoTime());
   }
 
-  /** Such a lease has few regions for a reason, and evening out the numbers would undo its cure. */
+  /** Such a lease gets regions only from one that is worse off, or its cure would be undone. */
   boolean wasOverloaded(long lease) {
     return overloadedAt.containsKey(lease);
   }

@@ -36,16 +36,16 @@ public final class Relief {
 
   /**
    * A lease's time without enough cores. Most such spells pass within seconds, and a region serves
-   * nothing while a starved owner releases it. So the owner gives up an eighth of its regions at
-   * first, and that share doubles whenever fresh reports show that it was not enough.
+   * nothing while a starved owner releases it. So the owner gives up nothing at first, then an
+   * eighth of its regions, and twice that share whenever fresh reports show that it was not enough.
    */
   private record Spell(long since, int regions) {
     static final long STEP_NANOS = Duration.ofSeconds(3).toNanos();
-    static final int DOUBLINGS = 3;
+    static final int STEPS = 4;
 
     int regionsToKeep(long now) {
-      long halvings = Math.max(0, DOUBLINGS - (now - since) / STEP_NANOS);
-      return regions - Math.ceilDiv(regions, 1 << halvings);
+      long step = Math.min(STEPS, (now - since) / STEP_NANOS);
+      return step == 0 ? regions : regions - Math.ceilDiv(regions, 1 << (STEPS - step));
     }
   }
 
@@ -142,7 +142,7 @@ public final class Relief {
   private void handBack(String name) {
     Node node = state.findNode(name);
     Lease home = node == null ? null : state.leases().findLive(node.lease());
-    if (home == null || !cures.admits(Cure.BALANCE, home.id())) {
+    if (home == null || !cures.admits(Cure.BALANCE, home.id()) || cures.wasOverloaded(home.id())) {
       return;
     }
     int room = state.roomOf(home);

@@ -127,7 +127,7 @@ final class Review {
           health.strained ? health.patience : Math.clamp(forOne, health.silence, health.patience);
       Finding ofHost =
           judge(host, host.nodes.size() > 1 ? Math.max(allowed, health.hostSilence) : limit);
-      if (host.isCrowded && host.nodes.size() > 1) {
+      if ((host.isCrowded || answersLate(host)) && host.nodes.size() > 1) {
         // The JVM's own pauses stop the pulse too, and take longer on a share of a core.
         limit = Math.clamp(TIMES_THE_USUAL * health.silence, limit, health.patience);
       }
@@ -147,6 +147,11 @@ final class Review {
         node.conclude(node.evidence, now);
       }
     }
+  }
+
+  /** That shows a full core a second or two before the nodes' own figures do. */
+  private boolean answersLate(HostWatch host) {
+    return host.lately.longest(now) > health.inquiry;
   }
 
   /**

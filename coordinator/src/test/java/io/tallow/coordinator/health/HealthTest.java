@@ -335,6 +335,15 @@ class HealthTest {
   }
 
   @Test
+  void aSilentNodeGetsLongerIfItsNeighbourAnswersLate() {
+    silent.addAll(List.of("s2", "d2"));
+    run(300);
+    silent.remove("d2");
+
+    assertThat(300 + millisUntil("s2", HealthState.DEAD)).isGreaterThan(2000);
+  }
+
+  @Test
   void aHostThatWaitsForCoresThatItDoesNotUseIsStarved() {
     names.forEach(name -> cores.put(name, new Probe.Cores(20, 8, 30, 3)));
     cores.put("s2", new Probe.Cores(15, 70, 25, 150));

@@ -7,6 +7,7 @@ import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Deputies;
 import io.tallow.coordinator.health.Fitness;
+import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.placement.RegionSizes;
 import io.tallow.coordinator.placement.TenantSpread;
 import io.tallow.coordinator.procedures.CatalogLimits;
@@ -46,6 +47,9 @@ public final class Balancer {
 
   /** How many regions a round considers for each purpose: a few milliseconds of the loop. */
   private static final int REGIONS_A_ROUND = 8192;
+
+  /** Beyond what placement allows a node, or each new table would be followed by moves. */
+  private static final int SLACK = OwnerChooser.SLACK + 1;
 
   private static final double GROWTH = 1.05;
 
@@ -115,7 +119,11 @@ public final class Balancer {
     double usualRate = survey.usualRate(leases);
     ToDoubleFunction<Lease> load = loadOf(usualRate);
     Set<Long> saturatedBefore = saturated;
-    saturated = leases.stream().filter(lease -> load.applyAsDouble(lease) > Fitness.SATURATED).map(Lease::id).collect(Collectors.toSet());
+    saturated =
+        leases.stream()
+            .filter(lease -> load.applyAsDouble(lease) > Fitness.SATURATED)
+            .map(Lease::id)
+            .collect(Collectors.toSet());
     // New tables fill the emptiest nodes anyway, so moves during a bulk creation would be wasted.
     int regions = state.regions().countOwned();
     boolean growing = regions > GROWTH * regionsLastRound;
@@ -169,11 +177,15 @@ public final class Balancer {
   }
 
   /** Moves regions from saturated nodes to those with less load than a bound, if it can. */
-  private boolean relieve(List<Lease> leases, Set<Long> mayGive, ToDoubleFunction<Lease> load, double bound) {
+  private boolean relieve(
+      List<Lease> leases, Set<Long> mayGive, ToDoubleFunction<Lease> load, double bound) {
     List<Carrier> byWork =
-        leases.stream().map(lease -> byWork(lease, mayGive.contains(lease.id()), load.applyAsDouble(lease), bound)).toList();
+        leases.stream()
+            .map(lease ->
+                byWork(lease, mayGive.contains(lease.id()), load.applyAsDouble(lease), bound))
+            .toList();
     List<Move> moves =
-        MovePlanner.plan(byWork, mostMoves(), new TenantSpread(state.regions()), List.of());
+        MovePlanner.plan(byWork, 0, mostMoves(), new TenantSpread(state.regions()), List.of());
     moves.forEach(move -> cures.noteOverloaded(state.regions().get(move.regionId()).lease()));
     start(moves, "off saturated nodes");
     return !moves.isEmpty();
@@ -196,7 +208,7 @@ public final class Balancer {
               .toList();
       TenantSpread spread = new TenantSpread(state.regions());
       start(
-          MovePlanner.plan(byCount, mostMoves(), spread, tenantsToGather(spread)),
+          MovePlanner.plan(byCount, SLACK, mostMoves(), spread, tenantsToGather(spread)),
           "to even out their numbers or gather a tenant");
     }
   }
@@ -222,7 +234,8 @@ public final class Balancer {
 
   private Carrier byWork(Lease lease, boolean mayGive, double load, double bound) {
     double rate = survey.of(lease).rate();
-    boolean gives = mayGive && load > Fitness.SATURATED && rate > 0 && !cures.hasJustGiven(lease.id());
+    boolean gives =
+        mayGive && load > Fitness.SATURATED && rate > 0 && !cures.hasJustGiven(lease.id());
     boolean receives = cures.admits(Cure.BALANCE, lease.id()) && load < bound;
     return carrier(lease, gives, receives, load, region -> load * survey.rate(region) / rate);
   }

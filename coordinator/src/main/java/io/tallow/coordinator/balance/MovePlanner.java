@@ -55,19 +55,26 @@ final class MovePlanner {
   private final TenantSpread spread;
   private final int mostMoves;
   private final double average;
+  private final double slack;
   private final Set<Long> paired = new HashSet<>();
   private final List<Move> moves = new ArrayList<>();
 
-  private MovePlanner(List<Carrier> carriers, int mostMoves, TenantSpread spread) {
+  private MovePlanner(List<Carrier> carriers, double slack, int mostMoves, TenantSpread spread) {
     lightestFirst = carriers.stream().sorted(Comparator.comparingDouble(Carrier::weight)).toList();
+    this.slack = slack;
     this.spread = spread;
     this.mostMoves = mostMoves;
     average = carriers.stream().mapToDouble(Carrier::weight).average().orElse(0);
   }
 
+  /** A node counts as heavy only if it exceeds the tolerance by {@code slack}. */
   static List<Move> plan(
-      List<Carrier> carriers, int mostMoves, TenantSpread spread, List<Long> tenants) {
-    MovePlanner planner = new MovePlanner(carriers, mostMoves, spread);
+      List<Carrier> carriers,
+      double slack,
+      int mostMoves,
+      TenantSpread spread,
+      List<Long> tenants) {
+    MovePlanner planner = new MovePlanner(carriers, slack, mostMoves, spread);
     planner.levelCells();
     tenants.stream().filter(tenant -> spread.excess(tenant) > 0).forEach(planner::gather);
     return planner.moves;
@@ -110,7 +117,7 @@ final class MovePlanner {
   private boolean isWorthMoving(Carrier heavy, Carrier light) {
     double margin = TOLERANCE * average;
     return heavy.weight() - light.weight() > margin
-        && (heavy.weight() >= average + margin || light.weight() <= average - margin);
+        && (heavy.weight() >= average + margin + slack || light.weight() <= average - margin);
   }
 
   /** A tenant at its limit takes another node only if it alone makes this one heavy. */

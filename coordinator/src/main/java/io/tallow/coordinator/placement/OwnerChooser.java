@@ -32,7 +32,7 @@ public final class OwnerChooser {
   /** How far above the average a node may be filled for the sake of keeping a group together. */
   private static final double TOLERANCE = 1.25;
 
-  private static final int SLACK = 8;
+  public static final int SLACK = 8;
 
   /** A tenant on its usual most nodes fits into so many. */
   private static final int FEW_CELLS = 4;

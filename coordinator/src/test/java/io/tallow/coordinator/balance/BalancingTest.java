@@ -42,7 +42,7 @@ class BalancingTest {
   }
 
   private List<Move> plan(List<Carrier> carriers) {
-    return MovePlanner.plan(carriers, 16, spread, List.of(1L));
+    return MovePlanner.plan(carriers, 0, 16, spread, List.of(1L));
   }
 
   private void putTenantOn(int nodes) {
@@ -62,6 +62,26 @@ class BalancingTest {
                 carrier(NEW, true, List.of())));
 
     assertThat(moves).containsExactly(new Move(1, NEW), new Move(3, NEW));
+  }
+
+  @Test
+  void aNodeWithinTheSlackGivesOnlyToOneThatIsNearlyEmpty() {
+    List<Carrier> carriers = new ArrayList<>(List.of(withRegions(FULL, 50)));
+    LongStream.range(10, 30).forEach(lease -> carriers.add(withRegions(lease, 36)));
+
+    assertThat(MovePlanner.plan(carriers, 0, 16, spread, List.of())).isNotEmpty();
+    assertThat(MovePlanner.plan(carriers, 9, 16, spread, List.of())).isEmpty();
+    carriers.add(withRegions(NEW, 5));
+    assertThat(MovePlanner.plan(carriers, 9, 16, spread, List.of()))
+        .isNotEmpty()
+        .allMatch(move -> move.target() == NEW);
+  }
+
+  private static Carrier withRegions(long lease, int count) {
+    return carrier(
+        lease,
+        true,
+        LongStream.range(0, count).mapToObj(i -> item(100 * lease + i, i, 1)).toList());
   }
 
   @Test

@@ -107,6 +107,29 @@ final class RecoveryTest {
   }
 
   @Test
+  void afterABlackoutTheLastFewStartersAreNotAwaitedForLong() {
+    stage = Stage.onSevenHosts(3);
+    for (int node = 8; node <= 20; node++) {
+      stage.cluster.addNode("storage-" + node, Role.STORAGE, "host-" + (1 + node % 7));
+    }
+    stage.stopLoad();
+    Machine straggler = stage.world.machine("storage-6");
+    stage.cluster.machines().forEach(Machine::kill);
+
+    stage.cluster.machines().stream()
+        .filter(machine -> !machine.equals(straggler))
+        .forEach(stage.cluster::bootIfDown);
+    stage.world.runFor(Duration.ofSeconds(2));
+    assertThat(stage.owners()).contains("storage-6");
+    stage.world.runFor(Duration.ofSeconds(4));
+
+    assertThat(stage.owners()).doesNotContain("storage-6");
+    stage.cluster.bootIfDown(straggler);
+    stage.until("it has regions again", () -> stage.regionsOn("storage-6") > 0);
+    stage.settle();
+  }
+
+  @Test
   void regionsThatOpenSlowlyOnEveryNodeAreNotMoved() {
     stage = Stage.onSevenHosts(4);
     List<String> before = stage.owners();

@@ -21,6 +21,12 @@ final class Blackout {
    */
   private static final long ABSENT_HOST_QUIET = Health.SECOND;
 
+  /**
+   * How long the rest are awaited once nine in ten nodes serve. The last to start have the slowest
+   * hosts, which also take many times as long to open their regions.
+   */
+  private static final long STRAGGLERS_WAIT = 3 * Health.SECOND;
+
   private final Liveness liveness;
   private final Health health;
   private final ClusterState state;
@@ -30,6 +36,7 @@ final class Blackout {
 
   private long returnedAt;
   private boolean mostServe;
+  private long nearlyAllServeSince = Long.MAX_VALUE;
 
   /** An answer from a lease below this shows that there was no blackout. */
   private long survivorsBelow;
@@ -64,10 +71,13 @@ final class Blackout {
       survivorsBelow = returned == null ? state.nextId() : survivorsBelow;
       returned = new HashSet<>();
       returnedAt = health.now;
+      nearlyAllServeSince = Long.MAX_VALUE;
     } else if (health.now - returnedAt > BLACKOUT_QUIET || returnedAreAllServing(canServe)) {
       returned = null;
     }
-    mostServe = returned != null && doMostServe(returned, canServe);
+    if (returned != null) {
+      countServing(returned, canServe);
+    }
   }
 
   /** Whether this node's regions should wait for it. */
@@ -77,7 +87,7 @@ final class Blackout {
         mostServe
             && health.now - returnedAt > ABSENT_HOST_QUIET
             && (watch == null || !hasStarted(watch.host));
-    return returned != null && !staysDown;
+    return returned != null && !staysDown && health.now - STRAGGLERS_WAIT < nearlyAllServeSince;
   }
 
   /** A host whose core is full of starting nodes is often late. */
@@ -85,13 +95,16 @@ final class Blackout {
     return health.isCold(host) || host.nodes.stream().anyMatch(health::isUp);
   }
 
-  private boolean doMostServe(Set<String> started, Predicate<Lease> canServe) {
+  private void countServing(Set<String> started, Predicate<Lease> canServe) {
     long serving =
         state.leases().all().stream()
             .filter(lease -> lease.id() >= survivorsBelow && canServe.test(lease))
             .count();
     int all = state.nodes(Role.STORAGE).size();
-    return 4 * started.size() >= 3 * all && 2 * serving > all;
+    mostServe = 4 * started.size() >= 3 * all && 2 * serving > all;
+    if (mostServe && 10 * serving >= 9L * all) {
+      nearlyAllServeSince = Math.min(nearlyAllServeSince, health.now);
+    }
   }
 
   private boolean returnedAreAllServing(Predicate<Lease> canServe) {

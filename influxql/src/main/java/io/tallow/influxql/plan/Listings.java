@@ -1,6 +1,7 @@
 package io.tallow.influxql.plan;
 
 import io.tallow.influxql.syntax.Expr;
+import io.tallow.influxql.syntax.Operator;
 import io.tallow.influxql.syntax.Statement;
 import io.tallow.influxql.syntax.Statement.Listing;
 import io.tallow.influxql.syntax.Type;
@@ -202,8 +203,19 @@ final class Listings {
     return new Staging(scope.limits(), true, ids).planRewritten(one.over(sorted));
   }
 
-  /** In SHOW, {@code _name} is the measurement's name. */
+  /**
+   * In SHOW, {@code _name} is the measurement's name. InfluxDB ignores a comparison of a tag with
+   * anything but a text there, and dashboards' variables rely on that, as with {@code wired =
+   * true}.
+   */
   private static Expr typed(Expr expr, Measurement measurement) {
+    if (expr instanceof Expr.Binary(var operator, Expr.Ref left, Expr.Literal(var value), _)
+        && (operator == Operator.EQUAL || operator == Operator.NOT_EQUAL)
+        && value.type() != ValueType.TEXT
+        && typed(left, measurement) instanceof Expr.Ref(_, Type type)
+        && (type == Type.TAG || type == Type.ANY)) {
+      return new Expr.Literal(Constant.TRUE);
+    }
     if (!(expr instanceof Expr.Ref ref)) {
       return expr.mapOperands(operand -> typed(operand, measurement));
     }

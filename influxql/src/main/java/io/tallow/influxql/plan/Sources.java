@@ -73,6 +73,16 @@ record Sources(
               : Rows.as(ref.type(), output.type(), inner.value(output.value()));
         };
     Rows rows = rows(inner.node(), inner.time(), columns, List.of());
+    // As a value, a missing tag that only the subquery's GROUP BY gives is the empty text.
+    Map<Expr, Expression> groupTags = new HashMap<>();
+    for (Expr.Ref ref : Expressions.concat(shown, reduced)) {
+      if (ref.type() == Type.TAG
+          && inner.tags().containsKey(ref.name())
+          && subquery.output(ref.name()) == null) {
+        groupTags.put(ref, Build.orElse(rows.value(ref), Constant.of("")));
+      }
+    }
+    rows = rows.with(groupTags);
     List<Expression> others = inner.series();
     others.removeAll(rows.series());
     rows = rows.at(rows.time(), Expressions.concat(Build.by(others, false), inner.ties()));

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 final class AlarmTenant {
   private static final String DATABASE = "alarms";
   private static final String ALERT =
-      "CREATE OR REPLACE ALERT hot EVERY '%d seconds' FOR '%d seconds' AS SELECT k, last(oil, time) FROM heat GROUP BY k HAVING last(oil, time) > 80";
+      "CREATE OR REPLACE ALERT hot EVERY '%d seconds' FOR '%d seconds' AS SELECT k, last(oil, time) FROM heat GROUP BY k HAVING last(oil, time) > %d";
   private static final List<List<String>> CHANGES =
       List.of(
           List.of("ALTER TABLE heat RENAME TO away", "ALTER TABLE away RENAME TO heat"),
@@ -34,7 +34,9 @@ final class AlarmTenant {
   private final Set<String> hot = new TreeSet<>();
   private final Set<String> firing = new TreeSet<>();
   private CompletableFuture<?> work = completedFuture(null);
+  private int threshold = 80;
   private int turbines;
+  private int rows;
   private int keys;
 
   AlarmTenant(
@@ -61,7 +63,7 @@ final class AlarmTenant {
   void create() {
     send("CREATE DATABASE alarms WITH (regions = 3)");
     send("CREATE TABLE heat (k TEXT, time TIMESTAMPTZ, oil BIGINT, PRIMARY KEY (k, time))");
-    send(ALERT.formatted(1, 0));
+    send(ALERT.formatted(1, 0, threshold));
   }
 
   boolean isIdle() {
@@ -73,7 +75,12 @@ final class AlarmTenant {
       return;
     }
     switch (world.random().nextInt(10)) {
-      case 0 -> send(ALERT.formatted(world.random().nextInt(1, 8), world.random().nextInt(4)));
+      case 0 -> {
+        threshold--;
+        send(ALERT.formatted(world.random().nextInt(1, 8), world.random().nextInt(4), threshold));
+        // Only a gateway that has missed the new definition takes this one for cool.
+        hot.stream().findFirst().ifPresent(turbine -> write(turbine, threshold + 1));
+      }
       case 1 -> CHANGES.get(world.random().nextInt(CHANGES.size())).forEach(this::send);
       case 2, 3, 4 ->
           hot.stream()
@@ -81,12 +88,12 @@ final class AlarmTenant {
               .findFirst()
               .ifPresent(turbine -> {
                 hot.remove(turbine);
-                write(turbine, 20, 2);
+                write(turbine, 0);
               });
       default -> {
         String turbine = "t" + turbines++;
         hot.add(turbine);
-        write(turbine, 90, 1);
+        write(turbine, 90);
       }
     }
   }
@@ -101,7 +108,8 @@ final class AlarmTenant {
         .formatted(hot, firing, isIdle() ? "" : ", and a statement waits");
   }
 
-  private void write(String turbine, int oil, int time) {
+  private void write(String turbine, int oil) {
+    int time = ++rows;
     then(() -> client.write(DATABASE, "heat,k=%s oil=%di %d".formatted(turbine, oil, time)));
   }
 

@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.SchemaChange;
+import io.tallow.wire.CoordinatorRequest.BeginRewrite;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
@@ -12,9 +13,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What alerts do, and that no fault resolves or hides an alarm (S31). */
 class AlertsTest extends SqlStage {
@@ -259,6 +265,108 @@ class AlertsTest extends SqlStage {
     assertThat(resolved).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGatewayThatMissedANewDefinitionResolvesNothingByTheOld(boolean isAlone) {
+    fire();
+    List<Machine> behind = List.of(evaluators().getFirst());
+    Machine other = evaluators().getLast();
+    stage.world.links().allowRelays(false);
+    stage.cut(behind, Role.COORDINATOR);
+    if (isAlone) {
+      stage.cut(behind, Role.GATEWAY);
+    }
+    var informed = new TextClient(stage.world, stage.cluster, other);
+    String replace = "CREATE OR REPLACE ALERT hot EVERY '10 seconds' AS " + HOT.replace("80", "50");
+    assertThat(stage.await(informed.sql(DATABASE, replace)).error()).isEmpty();
+    assertThat(stage.await(informed.write(DATABASE, "t,farm=a oil=60i")).status()).isEqualTo(204);
+    pass(100);
+    assertThat(resolved).isEmpty();
+    stage.world.links().heal();
+    oil("a", 10);
+    pass(40);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void aGatewayThatMissedTheEndOfAPauseResolvesNothing() {
+    fire();
+    List<Machine> behind = List.of(evaluators().getFirst());
+    var informed = new TextClient(stage.world, stage.cluster, evaluators().getLast());
+    manager.refused.addAll(behind);
+    run("ALTER ALERT hot PAUSE");
+    pass(3);
+    stage.world.links().allowRelays(false);
+    stage.cut(behind, Role.COORDINATOR);
+    assertThat(stage.await(informed.sql(DATABASE, "ALTER ALERT hot RESUME")).error()).isEmpty();
+    pass(5);
+    resolved.clear();
+    manager.refused.clear();
+    pass(30);
+    assertThat(resolved).isEmpty();
+  }
+
+  @Test
+  void aSlowRunYieldsToTheOtherGatewaysLaterOne() {
+    fire();
+    Machine slow = evaluators().getFirst();
+    var quick = new TextClient(stage.world, stage.cluster, evaluators().getLast());
+    stage
+        .cluster
+        .machines(Role.STORAGE)
+        .forEach(node ->
+            stage.world.links().impair(node.address(), slow.address(), Duration.ofMillis(1200), 0));
+    for (int i = 0; i < 10; i++) {
+      assertThat(stage.await(quick.write(DATABASE, "t,farm=a oil=10i")).status()).isEqualTo(204);
+      stage.until("the alarm resolves", () -> manager.firing("hot").isEmpty());
+      assertThat(stage.await(quick.write(DATABASE, "t,farm=a oil=90i")).status()).isEqualTo(204);
+      stage.until("the alarm is back", () -> !manager.firing("hot").isEmpty());
+      resolved.clear();
+      pass(6);
+      assertThat(resolved).isEmpty();
+    }
+  }
+
+  @Test
+  void alarmsResolveWithoutCoordinatorsAndWithoutAGateway() {
+    fire();
+    oil("b", 90);
+    pass(2);
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
+    pass(5);
+    assertThat(stage.await(client.write(DATABASE, "t,farm=a oil=10i")).status()).isEqualTo(204);
+    pass(2);
+    assertThat(manager.firing("hot", "farm")).containsExactly("b");
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    pass(5);
+    evaluators().getFirst().losePower();
+    pass(5);
+    oil("b", 10);
+    pass(2);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  /** Nothing can stop such a request: see journal/alerts-without-a-lock.md. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAlarmThatADelayedResolutionEndsIsBackInASecond(boolean senderDies) {
+    fire();
+    pass(130);
+    Machine sender = evaluators().getFirst();
+    manager.delayed.add(sender);
+    oil("a", 10);
+    pass(2);
+    if (senderDies) {
+      sender.kill();
+    }
+    oil("a", 90);
+    pass(41);
+    manager.deliverLateRequests();
+    assertThat(manager.firing("hot")).isEmpty();
+    stage.world.runFor(Duration.ofMillis(1100));
+    assertThat(manager.firing("hot")).hasSize(1);
+  }
+
   @Test
   void restartsDoNotDelayAPendingAlarm() {
     run("CREATE ALERT hot EVERY '1 second' FOR '1 minute' AS " + HOT);
@@ -359,6 +467,55 @@ class AlertsTest extends SqlStage {
     assertThat(manager.firing(FAILING).getFirst().annotations().get("error"))
         .contains("writes fail");
     assertThat(resolved).isEmpty();
+  }
+
+  /** The refusals last for longer than the window, or end shortly before it is empty. */
+  @ParameterizedTest
+  @ValueSource(ints = {90, 25, 15})
+  void regionsThatAloneRefuseWritesResolveNothing(int seconds) {
+    run(
+        "CREATE TABLE wide (farm TEXT, time TIMESTAMPTZ, oil BIGINT, note TEXT, PRIMARY KEY (farm, time)) WITH (regions = 8)",
+        "CREATE ALERT hot EVERY '1 second' AS "
+            + HOT.replace("5 minutes", "40 seconds").replace(" t ", " wide "));
+    List<String> farms = IntStream.range(0, 24).mapToObj(number -> "f" + number).toList();
+    Supplier<List<CompletableFuture<TextClient.Answer>>> collect =
+        () ->
+            farms.stream()
+                .map(farm -> client.write(DATABASE, "wide,farm=" + farm + " oil=90i"))
+                .toList();
+    collect.get().forEach(stage::await);
+    pass(3);
+    CompletableFuture<Void> flushes = fillOneOwnersMemory();
+    for (int passed = 0; passed < seconds; passed += 5) {
+      var writes = collect.get();
+      pass(5);
+      assertThat(writes.stream().map(write -> write.join().status())).contains(204, 503);
+      assertThat(rows("SELECT DISTINCT farm FROM wide")).hasSameSizeAs(farms);
+    }
+    if (seconds > 40) {
+      assertThat(manager.firing(FAILING).getFirst().annotations().get("error"))
+          .contains("writes fail");
+    }
+    flushes.complete(null);
+    pass(20);
+    collect.get().forEach(stage::await);
+    pass(10);
+    assertThat(resolved).isEmpty();
+    assertThat(manager.firing(FAILING)).isEmpty();
+    pass(35);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  /** Holds all flushes until the result is completed. The history's owner keeps its room. */
+  private CompletableFuture<Void> fillOneOwnersMemory() {
+    CompletableFuture<Void> flushes =
+        stage.cluster.holdStorageCalls((_, request) -> request instanceof BeginRewrite);
+    String ballast = "wide,farm=f0 note=\"%s\" ".formatted("x".repeat(60_000));
+    for (int row = 0; stage.await(client.write(DATABASE, ballast + row)).succeeded(); row++) {
+      assertThat(row).isLessThan(5000);
+    }
+    run("INSERT INTO tallow_alert_history (name, key, time) VALUES ('', '', now())");
+    return flushes;
   }
 
   @Test

@@ -50,6 +50,11 @@ final class SimulatedAlertmanager {
   /** The gateways whose requests fail. */
   final Set<Machine> refused = new HashSet<>();
 
+  /** The gateways whose next request times out, and arrives with {@link #deliverLateRequests}. */
+  final Set<Machine> delayed = new HashSet<>();
+
+  private final List<Runnable> late = new ArrayList<>();
+
   SimulatedAlertmanager(World world) {
     this.world = world;
   }
@@ -70,6 +75,10 @@ final class SimulatedAlertmanager {
     return new Alertmanager() {
       @Override
       public CompletableFuture<?> post(byte[] alerts) {
+        if (delayed.remove(gateway)) {
+          late.add(() -> JSON.readTree(alerts).forEach(alarm -> take(alarm, gateway)));
+          return CompletableFuture.failedFuture(new IOException("request timed out"));
+        }
         return answer(
             gateway,
             () -> {
@@ -141,6 +150,11 @@ final class SimulatedAlertmanager {
   /** One label of each of an alert's firing alarms, in order. */
   List<String> firing(String alert, String label) {
     return firing(alert).stream().map(alarm -> alarm.labels().get(label)).sorted().toList();
+  }
+
+  void deliverLateRequests() {
+    late.forEach(Runnable::run);
+    late.clear();
   }
 
   void restart() {

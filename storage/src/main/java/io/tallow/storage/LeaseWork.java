@@ -64,7 +64,7 @@ final class LeaseWork {
     procedureWork =
         new ProcedureWork(
             services, regions, housekeeper, briefer, writes::hasRoomFor, this::logEnd);
-    scans = new Scans(services, log, regions, versions);
+    scans = new Scans(services, log, regions, versions, writes::hasRoomFor);
     census = new Census(services, regions);
     log.ended()
         .thenRun(() -> {

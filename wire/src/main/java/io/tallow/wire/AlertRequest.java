@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.Alert;
 import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,25 @@ public sealed interface AlertRequest<R> extends Request<R> {
    */
   @Since(6)
   record Evaluating(String gateway, boolean isFit, long catalogIndex) {}
+
+  /**
+   * Asked of the others in an alert's line by a gateway that is about to end alarms (S31).
+   *
+   * @param catalogIndex the asker's, in which the alert is so defined
+   * @param runTime that of the run which lacks the keys
+   */
+  @Since(6)
+  record MayEnd(Alert alert, long catalogIndex, long runTime, List<String> keys)
+      implements AlertRequest<Objections> {}
+
+  /**
+   * The answer.
+   *
+   * @param doubtsDefinition whether it has a later definition, or no catalog at all
+   * @param foundKeys those that it has found in a run that was no earlier
+   */
+  @Since(6)
+  record Objections(String gateway, boolean doubtsDefinition, List<String> foundKeys) {}
 
   /**
    * Lists the alerts that a gateway runs.

@@ -272,6 +272,8 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * @param folded there in place of the result, if that is a page whose texts repeat
    * @param laterCut that of a region which has refused because it is beyond the scan's
    * @param usedNanos how long the node's threads have worked on it
+   * @param millisSinceStall since one of the regions kept refusing writes, if that was lately, and
+   *     0 while it does (S31)
    */
   record Scanned(
       Outcome outcome,
@@ -279,9 +281,10 @@ public sealed interface StorageRequest<R> extends Request<R> {
       @Since(5) @Nullable OpenLog unconfirmed,
       @Since(5) @Nullable FoldedPage folded,
       @Since(value = 5, hint = true) @Nullable CorrectionCut laterCut,
-      @Since(value = 6, hint = true) long usedNanos) {
+      @Since(value = 6, hint = true) long usedNanos,
+      @Since(value = 6, hint = true) @Nullable Long millisSinceStall) {
     public Scanned(Outcome outcome, @Nullable ScanResult result) {
-      this(outcome, result, null, null, null, 0);
+      this(outcome, result, null, null, null, 0, null);
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A real Alertmanager behind a relay that notes all that it takes. Asking the Alertmanager alone
@@ -106,6 +107,21 @@ public final class AlarmDesk implements AutoCloseable {
         .valueStream()
         .map(AlarmDesk::labelsOf)
         .collect(Collectors.toSet());
+  }
+
+  /** Copies a firing alarm under another label, as if its sender had died before recording it. */
+  public void plantOrphan(String label, String value) throws IOException {
+    ObjectNode alarm =
+        Json.MAPPER
+            .readTree(manager.get(PATH).orThrow().body())
+            .valueStream()
+            .filter(each -> each.get("labels").has(label))
+            .findFirst()
+            .orElseThrow()
+            .asObject()
+            .retain("labels", "startsAt", "endsAt", "generatorURL");
+    alarm.withObjectProperty("labels").put(label, value);
+    manager.post(PATH, Json.MAPPER.writeValueAsBytes(List.of(alarm))).orThrow();
   }
 
   @Override

@@ -25,6 +25,7 @@ public final class Overheating implements AutoCloseable {
   public static final String DATABASE = "alarms";
   private static final Duration PACE = Duration.ofMillis(200);
   private static final int FARMS = 12;
+  private static final int ORPHAN = Integer.MAX_VALUE;
 
   private final Gateways gateways;
   private final AlarmDesk desk;
@@ -97,6 +98,12 @@ public final class Overheating implements AutoCloseable {
         .filter(Notice::fires)
         .forEach(notice -> first.putIfAbsent(turbineOf(notice.labels()), notice.at()));
     return first;
+  }
+
+  /** Gives the Alertmanager an alarm that has no row, and of which no gateway knows. */
+  public void plantOrphan() throws IOException {
+    cooledAt.put(ORPHAN, RunClock.now());
+    desk.plantOrphan("turbine", String.valueOf(ORPHAN));
   }
 
   /** Waits for the writes that are under way. */

@@ -71,6 +71,7 @@ final class Alarms extends Scenario {
       List<Fault> others = new ArrayList<>();
       try (turbines) {
         Pause.until("the first alarm", Run.RECOVERY_LIMIT, () -> !desk.firing().isEmpty());
+        turbines.plantOrphan();
         List<FaultKind> kinds =
             Stream.of(FaultKind.KILL, FaultKind.PAUSE, FaultKind.ISOLATE)
                 .filter(kind -> !kind.dropsPackets() || testbed.canDropPackets())

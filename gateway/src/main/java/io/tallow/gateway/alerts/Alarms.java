@@ -7,6 +7,7 @@ import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.wire.AlertRequest.AlarmState;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Iterator;
@@ -27,13 +28,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Alarms {
   /** After an outage, collectors need a moment to fill the window that a query reads. */
-  private static final long HOLD_NANOS = Duration.ofSeconds(30).toNanos();
+  static final long HOLD_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** An Alertmanager forgets its alarms when it restarts. */
   static final long REPEAT_NANOS = Duration.ofSeconds(15).toNanos();
 
   /** A resolution is sent only this soon after a run, since the other gateway may know better. */
   static final long FRESH_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** How long TCP may go on delivering a request whose sender has given up or died. */
+  private static final long TRANSIT_NANOS = Duration.ofMinutes(2).toNanos();
 
   /** How long a resolution waits for a second Alertmanager. */
   private static final long STRAGGLER_NANOS = Duration.ofMinutes(10).toNanos();
@@ -82,8 +86,14 @@ final class Alarms {
     /** One from the history has been raised by another gateway. */
     boolean isInherited;
 
-    /** It is from the history, perhaps of a definition that this gateway has yet to hear of. */
-    boolean isForeign;
+    /** The time of the latest run that had its row. */
+    long foundAt = Long.MIN_VALUE;
+
+    /** In monotonic time: until when a resolution that is still on its way may end it. */
+    long exposedUntil = now();
+
+    /** Whether another gateway has set out to end it since its row was last seen. */
+    boolean isEndedElsewhere;
 
     Alarm(String key, long since) {
       this.key = key;
@@ -106,6 +116,9 @@ final class Alarms {
   private final Map<String, Alarm> byKey = new LinkedHashMap<>();
   private long repeatedAt;
 
+  /** In monotonic time: when the last resolution that any gateway may have sent is past. */
+  private long resolutionsLandBy;
+
   /** In monotonic time: the first of the latest runs that have all succeeded. */
   private @Nullable Long steadySince;
 
@@ -114,6 +127,7 @@ final class Alarms {
     this.database = database;
     this.alert = alert;
     repeatedAt = now();
+    resolutionsLandBy = now() + TRANSIT_NANOS;
   }
 
   /**
@@ -152,7 +166,9 @@ final class Alarms {
     }
     alarm.doubted = false;
     alarm.missingSince = null;
-    alarm.isForeign = false;
+    alarm.foundAt = time;
+    alarm.exposedUntil = alarm.isEndedElsewhere ? resolutionsLandBy : alarm.exposedUntil;
+    alarm.isEndedElsewhere = false;
     alarm.since = Math.min(alarm.since, time);
     alarm.describe(details);
     if (alarm.state == History.State.PENDING && (forNanos == 0 || time - alarm.since >= forNanos)) {
@@ -175,15 +191,41 @@ final class Alarms {
   private void raise(Alarm alarm, long time) {
     alarm.state = History.State.FIRING;
     alarm.recordedAt = null;
+    alarm.exposedUntil = resolutionsLandBy;
     sendFiring(alarm, time, true);
   }
 
-  /** The latest entry of some open alarm that a result lacks, if there is one. */
-  Optional<History.Entry> entryOfOneNotIn(Set<String> keys) {
-    return byKey.values().stream()
-        .filter(alarm -> alarm.state != History.State.RESOLVED && !keys.contains(alarm.key))
+  /** The keys of the alarms that a result would end. */
+  List<String> keysNotIn(Set<String> found) {
+    return byKey.keySet().stream().filter(key -> !found.contains(key)).toList();
+  }
+
+  /** The latest entry of one of these alarms that is still open, if there is one. */
+  Optional<History.Entry> entryOfAny(List<String> keys) {
+    return withKeys(keys)
+        .filter(alarm -> alarm.state != History.State.RESOLVED)
         .flatMap(alarm -> Stream.ofNullable(alarm.latestEntry))
         .findFirst();
+  }
+
+  /**
+   * Hears that another gateway may end these alarms, and gives those that a run has found since.
+   */
+  List<String> objectToEnding(List<String> keys, long runTime) {
+    resolutionsLandBy = now() + TRANSIT_NANOS;
+    List<String> found = new ArrayList<>();
+    for (Alarm alarm : withKeys(keys).toList()) {
+      if (alarm.foundAt >= runTime && alarm.missingSince == null) {
+        found.add(alarm.key);
+      } else {
+        alarm.isEndedElsewhere = true;
+      }
+    }
+    return found;
+  }
+
+  private Stream<Alarm> withKeys(List<String> keys) {
+    return keys.stream().flatMap(key -> Stream.ofNullable(byKey.get(key)));
   }
 
   /** Takes the keys of a whole result that is fresh, and ends the alarms that it lacks. */
@@ -191,7 +233,7 @@ final class Alarms {
     steadySince = steadySince == null ? now() : steadySince;
     for (Iterator<Alarm> each = byKey.values().iterator(); each.hasNext(); ) {
       Alarm alarm = each.next();
-      if (keys.contains(alarm.key) || alarm.isForeign) {
+      if (keys.contains(alarm.key)) {
         continue;
       }
       alarm.missingSince = alarm.missingSince == null ? now() : alarm.missingSince;
@@ -224,14 +266,8 @@ final class Alarms {
     }
   }
 
-  /** Says that the definition is no older than any entry that has been taken up. */
-  void confirmDefinition() {
-    byKey.values().forEach(alarm -> alarm.isForeign = false);
-  }
-
   /** For an alert that was dropped or paused. Call it until none is left. */
   void endAll(long time) {
-    confirmDefinition();
     byKey.values().forEach(alarm -> alarm.doubted = false);
     endAllBut(Set.of(), time);
   }
@@ -244,6 +280,7 @@ final class Alarms {
     }
     // An alarm that came and went while no Alertmanager answered is still raised first.
     if (alarm.isRaised()) {
+      resolutionsLandBy = now() + TRANSIT_NANOS;
       setting.notifier().sendOnce(notice(alarm, time, FRESH_NANOS, alarm.resolved));
     }
   }
@@ -272,6 +309,24 @@ final class Alarms {
     for (Alarm alarm : byKey.values()) {
       if (alarm.state != History.State.PENDING
           && (alarm.missingSince == null || !alarm.isRaised())) {
+        sendFiring(alarm, time, false);
+      }
+    }
+  }
+
+  /**
+   * Repeats the alarms that a delayed resolution may have ended. Alertmanager obeys whatever comes
+   * last, so nothing else can undo that. Call it every second.
+   */
+  void repeatExposed(long time) {
+    if (now() - resolutionsLandBy > 0) {
+      return;
+    }
+    for (Alarm alarm : byKey.values()) {
+      if (alarm.state == History.State.FIRING
+          && alarm.missingSince == null
+          && !alarm.isEndedElsewhere
+          && now() - alarm.exposedUntil < 0) {
         sendFiring(alarm, time, false);
       }
     }
@@ -332,7 +387,6 @@ final class Alarms {
         Alarm alarm = admit(entry.key(), entry.details(), entry.since());
         alarm.state = entry.state();
         alarm.doubted = true;
-        alarm.isForeign = true;
         alarm.latestEntry = entry;
         alarm.isInherited = entry.state() == History.State.FIRING;
         // The entry may be nearly as old as the history is read.

@@ -3,6 +3,7 @@ package io.tallow.gateway.alerts;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.query.Backends;
+import io.tallow.gateway.query.StallWatcher;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.Database;
@@ -30,18 +31,20 @@ record AlertSql(Router router, SqlEngine engine, Backends backends, Database dat
     long read(List<ResultColumn> columns, Page page);
   }
 
-  CompletableFuture<?> query(String text, String zone, Reader reader) {
-    return run(Token.Right.READ, text, List.of(), zone, reader);
+  CompletableFuture<?> query(String text, String zone, Reader reader, StallWatcher stalls) {
+    return run(backend(Token.Right.READ, stalls), text, List.of(), zone, reader);
   }
 
   CompletableFuture<?> change(String text, List<Argument> arguments) {
-    return run(Token.Right.ADMIN, text, arguments, "Z", (_, _) -> 0);
+    return run(backend(Token.Right.ADMIN, StallWatcher.NONE), text, arguments, "Z", (_, _) -> 0);
+  }
+
+  private Backend backend(Token.Right right, StallWatcher stalls) {
+    return backends.of(Principal.ofAlerts(router.mirror()::current, database.id(), right), stalls);
   }
 
   private CompletableFuture<?> run(
-      Token.Right right, String text, List<Argument> arguments, String zone, Reader reader) {
-    Backend backend =
-        backends.of(Principal.ofAlerts(router.mirror()::current, database.id(), right));
+      Backend backend, String text, List<Argument> arguments, String zone, Reader reader) {
     return completedFuture(backend)
         .thenCompose(_ -> {
           backend.begin(database.name(), text, TIME_LIMIT);

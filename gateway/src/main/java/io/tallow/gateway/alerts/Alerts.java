@@ -17,6 +17,7 @@ import io.tallow.wire.AlertRequest.AlarmState;
 import io.tallow.wire.AlertRequest.AlertState;
 import io.tallow.wire.AlertRequest.AlertStates;
 import io.tallow.wire.AlertRequest.Evaluating;
+import io.tallow.wire.AlertRequest.Objections;
 import io.tallow.wire.Metric;
 import io.tallow.wire.Request;
 import io.tallow.wire.Token;
@@ -29,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +125,9 @@ public final class Alerts {
     active.forEach((name, candidacy) -> {
       Evaluation running = evaluations.get(name);
       if (candidacy.place() != null && rota.isOnDuty(candidacy.place())) {
-        evaluations.computeIfAbsent(name, this::start).follow(candidacy.alert());
+        evaluations
+            .computeIfAbsent(name, this::start)
+            .follow(candidacy.alert(), candidacy.place().others());
       } else if (running != null) {
         running.standDown();
       }
@@ -169,17 +173,47 @@ public final class Alerts {
   /** An orphan is left to its alert's evaluators, and resolved if that is paused or gone. */
   private void adopt(List<Orphan> orphans) {
     for (Orphan orphan : orphans) {
-      DatabaseView view = router.mirror().current().databases().get(orphan.subject().database());
-      Name name = view == null ? null : new Name(view.database().id(), orphan.subject().alert());
-      if (name == null || !active.containsKey(name)) {
-        long sendBy = router.loop().nanoTime() + Alarms.FRESH_NANOS;
-        long time = router.checkedWallNanos();
-        notifier.sendOnce(
-            new Notice(orphan.subject(), "{}", orphan.since(), time, sendBy, new BitSet(0)));
-      } else if (evaluations.containsKey(name)) {
-        evaluations.get(name).adopt(orphan);
+      Evaluation running = evaluations.get(nameOf(orphan));
+      if (running != null) {
+        running.adopt(orphan);
       }
     }
+    // A failure's alarm has no run to vouch for its end, and soon expires.
+    Predicate<Orphan> hasNoAlert =
+        orphan ->
+            !active.containsKey(nameOf(orphan))
+                && !orphan.subject().alert().equals(Evaluation.FAILING);
+    if (orphans.stream().anyMatch(hasNoAlert)) {
+      router
+          .mirror()
+          .confirmed()
+          .thenRun(() -> orphans.stream().filter(hasNoAlert).forEach(this::resolve));
+    }
+  }
+
+  private @Nullable Name nameOf(Orphan orphan) {
+    DatabaseView view = router.mirror().current().databases().get(orphan.subject().database());
+    return view == null ? null : new Name(view.database().id(), orphan.subject().alert());
+  }
+
+  private void resolve(Orphan orphan) {
+    long sendBy = router.loop().nanoTime() + Alarms.FRESH_NANOS;
+    long time = router.checkedWallNanos();
+    notifier.sendOnce(
+        new Notice(orphan.subject(), "{}", orphan.since(), time, sendBy, new BitSet(0)));
+  }
+
+  private Objections objectTo(AlertRequest.MayEnd question) {
+    Alert theirs = question.alert();
+    Catalog catalog = router.mirror().current();
+    boolean knowsBetter =
+        catalog.index() > question.catalogIndex()
+            && !theirs.equals(catalog.alerts().byId().get(theirs.id()));
+    Evaluation running = evaluations.get(new Name(theirs.databaseId(), theirs.name()));
+    return new Objections(
+        router.self().name(),
+        knowsBetter || !router.mirror().isLoaded(),
+        running == null ? List.of() : running.objectToEnding(question.keys(), question.runTime()));
   }
 
   private CompletableFuture<?> answer(Request<?> request) {
@@ -190,6 +224,7 @@ public final class Alerts {
                   router.self().name(),
                   router.isFit() && !notifier.reachesNone(),
                   router.mirror().current().index()));
+      case AlertRequest.MayEnd question -> completedFuture(objectTo(question));
       case AlertRequest.ListAlarms(long databaseId, long catalogIndex) -> {
         Function<Object, AlertStates> list = _ -> new AlertStates(states(databaseId).toList());
         CompletableFuture<?> news = router.mirror().reach(catalogIndex).exceptionally(_ -> null);

@@ -1,5 +1,8 @@
 package io.tallow.gateway.alerts;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.gateway.query.StallWatcher;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Alert;
 import io.tallow.model.Backoff;
@@ -7,13 +10,16 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.AlertRequest.AlertState;
+import io.tallow.wire.CatalogDelta.Evaluator;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Evaluation implements History.Follower {
   /** The name of the alarm that a failing alert raises. */
-  private static final String FAILING = "TallowAlertFailing";
+  static final String FAILING = "TallowAlertFailing";
 
   /** A firing alarm outlasts an outage of the whole cluster for this long. */
   private static final Duration LIFE = Duration.ofDays(1);
@@ -47,6 +53,31 @@ final class Evaluation implements History.Follower {
     long failed;
   }
 
+  /** One run of the query. */
+  private final class Run implements StallWatcher {
+    final Alert definition;
+    final long time;
+
+    /** In monotonic time. */
+    final long due;
+
+    final Findings findings;
+    @Nullable String refusingTable;
+
+    Run(Alert definition, long time, long due) {
+      this.definition = definition;
+      this.time = time;
+      this.due = due;
+      findings = new Findings(definition.rule());
+    }
+
+    @Override
+    public void stalled(String table, long millisAgo) {
+      stalledAt = Math.max(stalledAt, loop.nanoTime() - TimeUnit.MILLISECONDS.toNanos(millisAgo));
+      refusingTable = millisAgo == 0 ? table : refusingTable;
+    }
+  }
+
   private final Router router;
   private final Loop loop;
   private final History history;
@@ -59,6 +90,17 @@ final class Evaluation implements History.Follower {
 
   /** Null once it has been dropped or paused. */
   private @Nullable Alert alert;
+
+  private List<Evaluator> others = List.of();
+
+  /**
+   * While a result waits for leave to end alarms: its keys, and those of later runs. No alarm waits
+   * to be raised meanwhile.
+   */
+  private @Nullable Set<String> spared;
+
+  /** In monotonic time: when a region that the query reads last kept refusing writes. */
+  private long stalledAt;
 
   private Loop.Timer timer = () -> {};
 
@@ -80,6 +122,7 @@ final class Evaluation implements History.Follower {
     this.counts = counts;
     this.name = name;
     String database = history.sql().database().name();
+    stalledAt = loop.nanoTime() - Alarms.HOLD_NANOS;
     phase = Rota.hash(database, name);
     alarms =
         new Alarms(
@@ -108,13 +151,15 @@ final class Evaluation implements History.Follower {
   }
 
   /** Starts or goes on under this definition. Its alarms stay until a run finds otherwise. */
-  void follow(Alert next) {
+  void follow(Alert next, List<Evaluator> othersInLine) {
+    others = othersInLine;
     if (alert == null) {
       hasReadHistory = false;
       history.follow(name, this);
     }
     if (!next.equals(alert)) {
       alert = next;
+      spared = null;
       Duration spread = Duration.ofNanos(Math.floorMod(phase, Duration.ofSeconds(1).toNanos()));
       schedule(next, next.rule().everyNanos() > FIRST_RUN_WITHIN.toNanos() ? spread : null);
     }
@@ -123,6 +168,7 @@ final class Evaluation implements History.Follower {
   /** Stops its runs. Its alarms are resolved by the next ticks. */
   void retire() {
     alert = null;
+    spared = null;
     error = null;
     failures = 0;
     turn++;
@@ -141,13 +187,34 @@ final class Evaluation implements History.Follower {
     long time = router.checkedWallNanos();
     for (Alarms each : List.of(alarms, ownAlarm)) {
       each.settle();
-      if (alert == null) {
-        each.endAll(time);
-      }
       // A run repeats them sooner, when it knows that they still hold.
       each.repeat(time, Alarms.REPEAT_NANOS + FIRST_RUN_WITHIN.toNanos());
     }
+    if (alert != null) {
+      alarms.repeatExposed(time);
+    } else {
+      ownAlarm.endAll(time);
+      endAllIfStillRetired();
+    }
     return alert != null || !alarms.isEmpty() || !ownAlarm.isEmpty();
+  }
+
+  /** The alert may have been resumed or made again while Alertmanager was out of reach. */
+  private void endAllIfStillRetired() {
+    if (!alarms.isEmpty()) {
+      router
+          .mirror()
+          .confirmed()
+          .thenRun(() -> {
+            if (alert == null) {
+              alarms.endAll(router.checkedWallNanos());
+            }
+          });
+    }
+  }
+
+  List<String> objectToEnding(List<String> keys, long runTime) {
+    return alarms.objectToEnding(keys, runTime);
   }
 
   @Nullable AlertState state() {
@@ -161,11 +228,6 @@ final class Evaluation implements History.Follower {
             failingSince,
             trouble != null ? trouble : history.trouble(),
             alarms.states());
-  }
-
-  @Override
-  public void catalogConfirmed() {
-    alarms.confirmDefinition();
   }
 
   @Override
@@ -205,57 +267,99 @@ final class Evaluation implements History.Follower {
     long now = router.checkedWallNanos();
     long time = Math.abs(now - planned) < OVERDUE_NANOS ? planned : now;
     lastTime = planned;
-    var findings = new Findings(current.rule());
+    var run = new Run(current, time, due);
     history
         .sql()
-        .query(current.rule().query(), current.rule().zone(), findings)
-        .thenCompose(_ -> requireWritesToEndAny(findings))
+        .query(current.rule().query(), current.rule().zone(), run.findings, run)
         .whenComplete((_, failure) -> {
           if (own == turn) {
-            ended(current, findings, time, loop.nanoTime() - due > OVERDUE_NANOS, failure);
+            ended(run, failure);
           }
         });
   }
 
-  /** While disks are full, queries still work, and their windows run empty. */
-  private CompletableFuture<?> requireWritesToEndAny(Findings findings) {
-    History.Entry entry = alarms.entryOfOneNotIn(findings.rows().keySet()).orElse(null);
-    return entry == null
-        ? CompletableFuture.completedFuture(findings)
-        : history.requireWrites(entry);
-  }
-
-  private void ended(
-      Alert current, Findings findings, long time, boolean isOverdue, @Nullable Throwable failure) {
+  private void ended(Run run, @Nullable Throwable failure) {
     Throwable problem = failure;
-    if (isOverdue) {
-      alarms.doubt();
-    }
+    doubtIfOverdue(run);
     try {
       // Part of a result can raise alarms, though it can end none.
-      alarms.found(findings.rows(), time, current.rule().forNanos());
+      alarms.found(run.findings.rows(), run.time, run.definition.rule().forNanos());
     } catch (TallowException full) {
       problem = problem == null ? full : problem;
     }
     if (problem == null) {
-      succeeded(findings, time);
-      schedule(current, alarms.areEnding() || ownAlarm.areEnding() ? WHILE_ENDING : null);
+      List<String> missing = alarms.keysNotIn(run.findings.rows().keySet());
+      conclude(run, missing);
+      schedule(run.definition, !missing.isEmpty() || ownAlarm.areEnding() ? WHILE_ENDING : null);
     } else {
-      failed(TallowException.of(problem), time);
-      schedule(current, AFTER_FAILURE.after(failures));
+      failed(TallowException.of(problem), run.time);
+      schedule(run.definition, AFTER_FAILURE.after(failures));
     }
-    alarms.repeat(time, Alarms.REPEAT_NANOS);
+    alarms.repeat(run.time, Alarms.REPEAT_NANOS);
   }
 
-  private void succeeded(Findings findings, long time) {
+  private void doubtIfOverdue(Run run) {
+    if (loop.nanoTime() - run.due > OVERDUE_NANOS) {
+      alarms.doubt();
+    }
+  }
+
+  /** Ends the alarms whose rows are missing, unless a fault may be why. */
+  private void conclude(Run run, List<String> missing) {
+    Set<String> found = run.findings.rows().keySet();
+    if (missing.isEmpty()) {
+      spared = null;
+      alarms.endAllBut(found, run.time);
+      succeeded(run.time);
+    } else if (run.refusingTable != null) {
+      failed(History.writesFail("a region of " + run.refusingTable + " refuses them"), run.time);
+    } else if (loop.nanoTime() - stalledAt < Alarms.HOLD_NANOS) {
+      spared = null;
+      succeeded(run.time);
+    } else if (spared != null) {
+      spared.addAll(found);
+    } else {
+      endOnceChecked(run, missing);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Another set belongs to another result.
+  private void endOnceChecked(Run run, List<String> missing) {
+    Set<String> own = new HashSet<>(run.findings.rows().keySet());
+    spared = own;
+    requireWrites(missing)
+        .thenCompose(_ -> SecondOpinion.ask(router, others, run.definition, run.time, missing))
+        .whenComplete((foundElsewhere, failure) -> {
+          if (spared != own) {
+            return;
+          }
+          spared = null;
+          if (failure != null) {
+            failed(TallowException.of(failure), run.time);
+            return;
+          }
+          doubtIfOverdue(run);
+          own.addAll(foundElsewhere);
+          alarms.endAllBut(own, run.time);
+          succeeded(run.time);
+        });
+  }
+
+  /** While disks are full, a collector may never get as far as the table that the query reads. */
+  private CompletableFuture<?> requireWrites(List<String> missing) {
+    History.Entry entry = alarms.entryOfAny(missing).orElse(null);
+    return entry == null ? completedFuture(missing) : history.requireWrites(entry);
+  }
+
+  private void succeeded(long time) {
     counts.succeeded++;
     failures = 0;
     error = null;
-    alarms.endAllBut(findings.rows().keySet(), time);
     ownAlarm.endAllBut(Set.of(), time);
   }
 
   private void failed(TallowException failure, long time) {
+    spared = null;
     counts.failed++;
     failingSince = failures++ == 0 ? time : failingSince;
     error = Findings.shortened(String.valueOf(failure.getMessage()));

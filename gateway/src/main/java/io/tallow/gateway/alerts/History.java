@@ -4,6 +4,7 @@ import static io.tallow.model.expression.ValueType.TEXT;
 import static io.tallow.model.expression.ValueType.TIMESTAMP;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.gateway.query.StallWatcher;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Values;
@@ -83,9 +84,6 @@ final class History {
   interface Follower {
     /** Takes its open alarms, and for which keys that may be out of date. */
     void takeUp(Collection<Entry> latest, Predicate<String> isUnsettled);
-
-    /** Hears that the catalog is now no older than what it has taken up. */
-    void catalogConfirmed();
   }
 
   private record Waiting(Entry entry, Reservation memory) {}
@@ -164,12 +162,15 @@ final class History {
         .exceptionally(failure -> {
           TallowException error = TallowException.of(failure);
           if (error.code().isTemporary() || error.code() == ErrorCode.CANCELLED) {
-            throw new TallowException(
-                ErrorCode.UNAVAILABLE,
-                "rows may be missing, since writes fail: " + error.getMessage());
+            throw writesFail(String.valueOf(error.getMessage()));
           }
           return null;
         });
+  }
+
+  static TallowException writesFail(String why) {
+    return new TallowException(
+        ErrorCode.UNAVAILABLE, "rows may be missing, since writes fail: " + why);
   }
 
   /** Its database is gone. */
@@ -189,27 +190,18 @@ final class History {
     unsettled = touched;
     Map<String, Map<String, Entry>> open = new HashMap<>();
     ensureTable()
-        .thenCompose(_ -> sql.query(READ, "Z", (columns, page) -> gather(columns, page, open)))
+        .thenCompose(_ ->
+            sql.query(READ, "Z", (columns, page) -> gather(columns, page, open), StallWatcher.NONE))
         .thenRun(() ->
             followers.forEach((alert, follower) ->
                 follower.takeUp(
                     open.getOrDefault(alert, Map.of()).values(),
                     key -> touched.contains(new Name(alert, key)))))
-        .thenCompose(_ -> open.isEmpty() ? completedFuture(true) : confirmCatalog())
         .whenComplete((_, failure) -> {
           unsettled = null;
           readTrouble = troubleOf(failure);
           readAt = failure == null ? readAt : loop.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
         });
-  }
-
-  /** Without the coordinators, the next reading tries again. */
-  private CompletableFuture<Boolean> confirmCatalog() {
-    return sql.router()
-        .mirror()
-        .confirmed()
-        .thenRun(() -> followers.values().forEach(Follower::catalogConfirmed))
-        .handle((_, failure) -> failure == null);
   }
 
   private long gather(List<ResultColumn> columns, Page page, Map<String, Map<String, Entry>> open) {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -50,7 +49,6 @@ final class Orphans {
   private final Consumer<List<Orphan>> taker;
   private boolean failing;
 
-  /** The taker's catalog is no older than any definition that has raised the orphans. */
   Orphans(Router router, Alertmanager source, String origin, Consumer<List<Orphan>> taker) {
     this.router = router;
     this.source = source;
@@ -79,11 +77,10 @@ final class Orphans {
           loop.scheduleOnTick(
               Duration.ofNanos(Math.clamp(rest, PERIOD.toNanos(), LONGEST_REST.toNanos())),
               this::look);
-        })
-        .thenCompose(found ->
-            found.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : router.mirror().confirmed().thenRun(() -> taker.accept(found)));
+          if (!failing && !found.isEmpty()) {
+            taker.accept(found);
+          }
+        });
   }
 
   private List<Orphan> read(InputStream json, Instant cutoff) {

@@ -36,9 +36,10 @@ final class Rota {
   /**
    * This gateway's place in an alert's line.
    *
+   * @param others those ahead, and those behind
    * @param catalogIndex where it found the alert's present definition, and {@code foundAt} when
    */
-  record Place(List<Evaluator> ahead, long catalogIndex, long foundAt) {}
+  record Place(List<Evaluator> ahead, List<Evaluator> others, long catalogIndex, long foundAt) {}
 
   private final class Peer {
     long fitAt = router.loop().nanoTime();
@@ -64,8 +65,13 @@ final class Rota {
     List<Evaluator> line = lineOf(ring, hash(database, alert));
     for (int place = 0; place < line.size(); place++) {
       if (line.get(place).name().equals(router.self().name())) {
+        List<Evaluator> others = new ArrayList<>(line);
+        others.remove(place);
         return new Place(
-            line.subList(0, place), router.mirror().current().index(), router.loop().nanoTime());
+            line.subList(0, place),
+            others,
+            router.mirror().current().index(),
+            router.loop().nanoTime());
       }
     }
     return null;

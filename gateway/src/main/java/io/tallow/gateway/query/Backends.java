@@ -48,6 +48,10 @@ public final class Backends {
   }
 
   public Backend of(Principal principal) {
-    return new ClusterBackend(this, principal);
+    return of(principal, StallWatcher.NONE);
+  }
+
+  public Backend of(Principal principal, StallWatcher stalls) {
+    return new ClusterBackend(this, principal, stalls);
   }
 }

@@ -58,6 +58,7 @@ final class ClusterBackend implements Backend {
   private final Backends shared;
   private final Router router;
   private final Principal principal;
+  private final StallWatcher stalls;
   private @Nullable RunningStatement statement;
   private boolean lasting;
   private List<String> recordedAs = List.of();
@@ -67,21 +68,27 @@ final class ClusterBackend implements Backend {
 
   private final EarlyTicket ticket;
 
-  ClusterBackend(Backends shared, Principal principal) {
+  ClusterBackend(Backends shared, Principal principal, StallWatcher stalls) {
     this(
         shared,
         principal,
+        stalls,
         new LockLease(shared.router, principal::hasToken),
         new EarlyTicket(shared.router));
   }
 
   private ClusterBackend(
-      Backends shared, Principal principal, LockLease lease, EarlyTicket ticket) {
+      Backends shared,
+      Principal principal,
+      StallWatcher stalls,
+      LockLease lease,
+      EarlyTicket ticket) {
     this.lease = lease;
     this.ticket = ticket;
     this.shared = shared;
     this.router = shared.router;
     this.principal = principal;
+    this.stalls = stalls;
   }
 
   @Override
@@ -189,7 +196,7 @@ final class ClusterBackend implements Backend {
   @Override
   public CompletableFuture<List<ScanResult>> scan(
       TableSchema table, ScanPlan plan, @Nullable ColumnUse use) {
-    return new StatementScan(shared, statement(), table, plan, use).start();
+    return new StatementScan(shared, statement(), table, plan, use, stalls).start();
   }
 
   @Override
@@ -239,7 +246,7 @@ final class ClusterBackend implements Backend {
 
   @Override
   public Backend fork() {
-    return new ClusterBackend(shared, principal, lease, ticket);
+    return new ClusterBackend(shared, principal, stalls, lease, ticket);
   }
 
   @Override

@@ -45,6 +45,7 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
 
   private final ScanPlan plan;
   private final @Nullable ColumnUse use;
+  private final StallWatcher stalls;
   private TableSchema table;
   private @Nullable Deadline retrying;
   private long values;
@@ -56,9 +57,11 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
       RunningStatement statement,
       TableSchema table,
       ScanPlan plan,
-      @Nullable ColumnUse use) {
+      @Nullable ColumnUse use,
+      StallWatcher stalls) {
     super(statement);
     this.use = use;
+    this.stalls = stalls;
     this.shared = shared;
     this.router = shared.router;
 
@@ -132,7 +135,17 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
     }
     if (reply
         instanceof
-        StorageRequest.Scanned(_, ScanResult part, _, FoldedPage folded, CorrectionCut later, _)) {
+        StorageRequest.Scanned(
+            _,
+            ScanResult part,
+            _,
+            FoldedPage folded,
+            CorrectionCut later,
+            _,
+            Long sinceStall)) {
+      if (sinceStall != null) {
+        stalls.stalled(table.name(), sinceStall);
+      }
       laterCut = later == null ? laterCut : later;
       if (folded != null) {
         charge(folded.weight());

@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a scan while it confirms that its answer is not stale, and answers only if both succeed. */
@@ -49,15 +50,22 @@ public final class Scans {
   private final LogWriter log;
   private final Regions regions;
   private final VersionCheck versions;
+  private final Predicate<Region> hasRoom;
   private final SharedLoop loop;
   private final Sequels sequels;
   private int running;
 
-  public Scans(Services services, LogWriter log, Regions regions, VersionCheck versions) {
+  public Scans(
+      Services services,
+      LogWriter log,
+      Regions regions,
+      VersionCheck versions,
+      Predicate<Region> hasRoom) {
     this.services = services;
     this.log = log;
     this.regions = regions;
     this.versions = versions;
+    this.hasRoom = hasRoom;
     this.loop = new SharedLoop(services.loop());
     sequels = new Sequels(services);
   }
@@ -253,7 +261,7 @@ public final class Scans {
       }
       SpreadCorrections own = SpreadCorrections.of(region);
       if (own.settled().isBeyond(cut)) {
-        return new Scanned(Outcome.STALE_SCHEMA, null, null, null, own.settled(), 0);
+        return new Scanned(Outcome.STALE_SCHEMA, null, null, null, own.settled(), 0, null);
       }
       return own.isBehind(cut) ? refusal(Outcome.NOT_SERVING) : null;
     }
@@ -327,13 +335,24 @@ public final class Scans {
                 unconfirmed,
                 folded,
                 null,
-                job.usedNanos()));
+                job.usedNanos(),
+                millisSinceStall()));
       } else if (request.targets().stream().anyMatch(target -> regions.serving(target) == null)) {
         // The next owner may have deleted objects that these snapshots list.
         answerIfOwner(refusal(Outcome.NOT_SERVING));
       } else {
         fail(rows.exceptionNow());
       }
+    }
+
+    @Nullable Long millisSinceStall() {
+      Long least = null;
+      for (Region region : targets) {
+        Long millis =
+            region.stalls().millisSinceLast(services.loop().nanoTime(), () -> hasRoom.test(region));
+        least = millis != null && (least == null || millis < least) ? millis : least;
+      }
+      return least;
     }
 
     void answerIfOwner(Scanned scanned) {

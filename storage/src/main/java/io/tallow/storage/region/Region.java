@@ -32,6 +32,7 @@ public final class Region {
   private final SealedTimes sealedTimes = new SealedTimes(this);
   private final Deletions deletions = new Deletions(this);
   private final Snapshots snapshots = new Snapshots(this);
+  private final WriteStalls stalls = new WriteStalls();
   private RegionSpec spec;
   private TableSchema schema;
   private RegionState state = RegionState.OPENING;
@@ -96,6 +97,10 @@ public final class Region {
 
   public Snapshots snapshots() {
     return snapshots;
+  }
+
+  public WriteStalls stalls() {
+    return stalls;
   }
 
   public Deletions deletions() {
@@ -255,6 +260,7 @@ public final class Region {
   public void writeLogged(LogPosition position, Change change) {
     writesInLog.remove();
     recentBatches.logged(change);
+    stalls.taken();
     if (state != RegionState.CLOSED) {
       tail.add(position, change.body().length);
       writtenBytes += change.body().length;

@@ -336,6 +336,16 @@ public final class Writes {
     }
 
     private void answer() {
+      for (int i = 0; i < outcomes.length; i++) {
+        // Rows of an old version or for a closed time are refused for what they are.
+        boolean isRefused =
+            (outcomes[i] == Outcome.BUSY || outcomes[i] == Outcome.NOT_SERVING)
+                && (closed == null || closed.get(i) == Long.MIN_VALUE);
+        Region region = isRefused ? regions.serving(batches.get(i).target()) : null;
+        if (region != null) {
+          region.stalls().refused(loop.nanoTime());
+        }
+      }
       succeed(new Written(Arrays.asList(outcomes), loop.nanoTime(), bootId, closed));
     }
 

@@ -1,0 +1,65 @@
+package io.tallow.gateway.alerts;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.Alert;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.AlertRequest.MayEnd;
+import io.tallow.wire.AlertRequest.Objections;
+import io.tallow.wire.CatalogDelta.Evaluator;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Asks whether a run's result is outdated, before it ends alarms (S31). Only the gateways of an
+ * alert's line raise its alarms, so the coordinators are needed only if one of those is silent.
+ */
+final class SecondOpinion {
+  /** A dead gateway delays each resolution by this much. */
+  private static final Duration LIMIT = Duration.ofMillis(500);
+
+  private static final Objections OF_A_SILENT_ONE = new Objections("", true, List.of());
+
+  private SecondOpinion() {}
+
+  /**
+   * Gives those of the keys that another gateway has found meanwhile. If the alert has a later
+   * definition, the catalog has that by then.
+   */
+  static CompletableFuture<List<String>> ask(
+      Router router, List<Evaluator> others, Alert alert, long runTime, List<String> keys) {
+    var question = new MayEnd(alert, router.mirror().current().index(), runTime, keys);
+    List<CompletableFuture<Objections>> asked =
+        others.stream().map(other -> ask(router, other, question)).toList();
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> {
+          List<Objections> all = asked.stream().map(CompletableFuture::join).toList();
+          List<String> found = all.stream().flatMap(each -> each.foundKeys().stream()).toList();
+          return all.stream().noneMatch(Objections::doubtsDefinition)
+              ? completedFuture(found)
+              : confirmCatalog(router).thenApply(_ -> found);
+        });
+  }
+
+  private static CompletableFuture<Objections> ask(
+      Router router, Evaluator other, MayEnd question) {
+    return router
+        .call(other.address(), question, LIMIT)
+        .handle((answer, failure) ->
+            failure == null && answer.gateway().equals(other.name()) ? answer : OF_A_SILENT_ONE);
+  }
+
+  private static CompletableFuture<?> confirmCatalog(Router router) {
+    return router
+        .mirror()
+        .confirmed()
+        .exceptionally(_ -> {
+          throw new TallowException(
+              ErrorCode.UNAVAILABLE,
+              "no alarm can end, since neither a coordinator nor all the alert's gateways confirm its definition");
+        });
+  }
+}

@@ -17,8 +17,14 @@ public interface LogWriter {
    * Appends the records to one entry, which other appends may share, and gives its number once a
    * quorum of replicas has synced it (S10). Futures complete in the order of the calls. After a
    * failure the records may or may not be in the log.
+   *
+   * @param holdNanos the least time until the future succeeds (S26)
    */
-  CompletableFuture<Long> append(List<LogRecord> records);
+  CompletableFuture<Long> append(List<LogRecord> records, long holdNanos);
+
+  default CompletableFuture<Long> append(List<LogRecord> records) {
+    return append(records, 0);
+  }
 
   /** Succeeds once a round that began after this call finds the segment still open (S13). */
   CompletableFuture<Done> confirmOpen();

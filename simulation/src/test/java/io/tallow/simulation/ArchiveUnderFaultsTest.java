@@ -11,6 +11,7 @@ import io.tallow.wire.ArchiveState.Head;
 import io.tallow.wire.Archived.Point;
 import io.tallow.wire.ArchivistRequest;
 import io.tallow.wire.Codec;
+import io.tallow.wire.LeaderTime;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;
 import java.nio.file.Path;
@@ -28,6 +29,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Archives a cluster amid random statements and faults. A second cluster then restores checkpoints,
@@ -42,9 +45,6 @@ final class ArchiveUnderFaultsTest {
 
   @TempDir Path folders;
 
-  /** For each tenant, the places in its history that a checkpoint may hold. */
-  private record Restorable(Point point, List<Integer> first, List<Integer> last) {}
-
   @Test
   void everyCheckpointRestoresOneStateOfTheModel() {
     var compared = new AtomicInteger();
@@ -58,9 +58,10 @@ final class ArchiveUnderFaultsTest {
   }
 
   /** {@link ArchiveTest} plants the others. */
-  @Test
-  void aPlantedFaultIsCaught() {
-    assertThatThrownBy(() -> check(Simulation.FIRST_SEED_WITH_SQL, Fault.LOGS_ARE_LEFT_OUT))
+  @ParameterizedTest
+  @EnumSource(names = {"LOGS_ARE_LEFT_OUT", "LOGS_ARE_CUT_BY_STAMPS_ALONE"})
+  void aPlantedFaultIsCaught(Fault fault) {
+    assertThatThrownBy(() -> check(Simulation.FIRST_SEED_WITH_SQL, fault))
         .hasMessageContaining(Invariant.A_BACKUP_IS_ONE_MOMENT.name());
   }
 
@@ -68,7 +69,8 @@ final class ArchiveUnderFaultsTest {
     String folder = folders.resolve("seed" + seed).toString();
     var run = new Simulation(seed);
     run.start();
-    List<Restorable> checkpoints = watch(run);
+    var counting = new CountingClient(run.world, run.cluster);
+    List<Point> checkpoints = watch(run);
     var _ =
         run.operator.askARunningGateway(
             new AdminRequest.StartOperation(
@@ -80,6 +82,7 @@ final class ArchiveUnderFaultsTest {
     run.world.runUntil(() -> checkpoints.size() > 100, Duration.ofMinutes(1));
     // The power cut at the end takes the checkpoints that are not archived by then.
     run.calm();
+    counting.stop();
     awaitRound(run, checkpoints);
     run.finish();
     awaitRound(run, checkpoints);
@@ -91,35 +94,29 @@ final class ArchiveUnderFaultsTest {
     }
     var client = new TextClient(site.world, site.cluster);
     client.decide(Stage.DATABASE, "DROP DATABASE " + Stage.DATABASE);
-    List<Restorable> chosen = new ArrayList<>(checkpoints);
+    List<Point> chosen = new ArrayList<>(checkpoints);
     Collections.shuffle(chosen, new Random(seed));
     chosen = CHECKPOINTS == 0 ? chosen : chosen.subList(0, Math.min(CHECKPOINTS, chosen.size()));
-    for (Restorable each : chosen) {
-      List<String> names = databasesAt(site, folder, each.point);
+    for (Point each : chosen) {
+      List<String> names = databasesAt(site, folder, each);
       Failure failure =
-          site.run(new Operation.RestoreAll(names, folder, 0, Ttl.NONE, each.point, false))
-              .failure();
-      RestoredTenant.require(failure == null, each.point + ": " + failure);
-      for (int i = 0; i < run.tenants.size(); i++) {
-        SqlTenant tenant = run.tenants.get(i);
+          site.run(new Operation.RestoreAll(names, folder, 0, Ttl.NONE, each, false)).failure();
+      RestoredTenant.require(failure == null, each + ": " + failure);
+      for (SqlTenant tenant : run.tenants) {
+        int answered = tenant.placeAt(each.cut().nanos());
         RestoredTenant.compare(
-            client,
-            tenant.database(),
-            tenant,
-            each.first.get(i),
-            each.last.get(i),
-            "" + each.point);
+            client, tenant.database(), tenant, answered, answered + 1, "" + each);
       }
+      counting.compare(client, each.cut().nanos(), "" + each);
       names.forEach(name -> client.decide(name, "DROP DATABASE " + name));
     }
     return chosen.size();
   }
 
-  private static void awaitRound(Simulation run, List<Restorable> checkpoints) {
+  private static void awaitRound(Simulation run, List<Point> checkpoints) {
     long index = run.cluster.committed().cluster().index();
     RestoredTenant.require(
-        run.world.runUntil(
-            () -> checkpoints.getLast().point.stamp() > index, Duration.ofMinutes(1)),
+        run.world.runUntil(() -> checkpoints.getLast().stamp() > index, Duration.ofMinutes(1)),
         "the archive has stalled");
     run.world.runFor(Duration.ofSeconds(1));
   }
@@ -143,44 +140,37 @@ final class ArchiveUnderFaultsTest {
     return site.await(names);
   }
 
-  /** Notes how far the tenants had got at each commit, and which of those the rounds hold. */
-  private static List<Restorable> watch(Simulation run) {
-    List<Restorable> restorable = new ArrayList<>();
-    NavigableMap<Long, List<Integer>> answeredByStamp = new TreeMap<>();
+  /** Notes the checkpoint before each entry that has one, and gives those that the rounds hold. */
+  private static List<Point> watch(Simulation run) {
+    List<Point> restorable = new ArrayList<>();
+    NavigableMap<Long, Point> bySequence = new TreeMap<>();
     var index = new AtomicLong(run.cluster.committed().cluster().index());
+    var sequence = new AtomicLong(run.cluster.committed().sequence());
     var previous = new AtomicReference<Head>();
     run.afterEachCommit(() -> {
       ClusterState state = run.cluster.committed().cluster();
-      long before = index.getAndSet(state.index());
-      if (before != state.index()) {
-        answeredByStamp.put(before + 1, placesOf(run, -1));
+      long stamp = index.getAndSet(state.index()) + 1;
+      long before = sequence.getAndSet(run.cluster.committed().sequence());
+      LeaderTime cut = run.lastEntry().cut();
+      if (before != sequence.get() && cut != null) {
+        bySequence.put(before, new Point("", 0, 0, stamp, 0, cut));
       }
       Head head = state.archive() == null ? null : state.archive().head();
       Head last = previous.get();
       if (head != null && !head.equals(last)) {
         previous.set(head);
         boolean followsAGap = baseOf(head) == head.round() && head.chain().endsWith("g");
-        answeredByStamp
-            .subMap(followsAGap ? head.stamp() - 1 : last.stamp(), false, head.stamp(), true)
-            .forEach((stamp, answered) ->
+        long base = baseOf(followsAGap ? head : last);
+        bySequence
+            .subMap(
+                followsAGap ? head.sequence() - 1 : last.sequence(), false, head.sequence(), true)
+            .values()
+            .forEach(each ->
                 restorable.add(
-                    new Restorable(
-                        new Point(
-                            head.history(),
-                            baseOf(followsAGap ? head : last),
-                            head.round(),
-                            stamp,
-                            0,
-                            false),
-                        answered,
-                        placesOf(run, 0))));
+                    new Point(head.history(), base, head.round(), each.stamp(), 0, each.cut())));
       }
     });
     return restorable;
-  }
-
-  private static List<Integer> placesOf(Simulation run, int offset) {
-    return run.tenants.stream().map(tenant -> tenant.history().size() + offset).toList();
   }
 
   private static long baseOf(Head head) {

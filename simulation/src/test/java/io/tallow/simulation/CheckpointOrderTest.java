@@ -2,22 +2,28 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.state.Lease;
 import io.tallow.procedure.Result;
+import io.tallow.simulation.CheckpointsUnderFaultsTest.Fault;
 import io.tallow.wire.Archived.Wish;
+import io.tallow.wire.LeaderTime;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
-import io.tallow.wire.StorageRequest.PauseLog;
-import io.tallow.wire.StorageRequest.Resumed;
+import io.tallow.wire.StorageRequest.ClockReading;
+import io.tallow.wire.StorageRequest.ShareTime;
 import io.tallow.wire.simulated.Machine;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A client writes one row, waits for the reply, and writes another, just after a checkpoint (S26).
@@ -45,62 +51,151 @@ final class CheckpointOrderTest extends SqlStage {
   }
 
   @Test
-  void aPlantedFaultIsCaught() {
-    stage.cluster.rewriteStorageRequests(request ->
-        request instanceof PauseLog was ? new PauseLog(was.lease(), was.id(), 0) : request);
-    stage.cluster.distortStorageReplies(
-        reply -> reply instanceof Resumed ? new Resumed(Long.MAX_VALUE) : reply);
+  void aCutByStampsAloneIsCaught() {
+    stage.cluster.rewriteStorageRequests(Fault.LOGS_ARE_CUT_BY_STAMPS_ALONE::plantIn);
     writeInTurn(Duration.ofMillis(20), 0);
-    assertThat(leadsInBackups()).contains(-1L);
+    assertThat(leadsAtMoments()).contains(-1L);
   }
 
-  @Test
-  void aBackupTakesALaterCheckpointIfAnOwnerDidNotWait() {
-    stage.cluster.rewriteStorageRequests(request ->
-        request instanceof PauseLog was
-            ? new PauseLog(was.lease(), was.id(), was.millis() / 20)
-            : request);
-    writeInTurn(Duration.ofMillis(20), 0);
-    assertThat(leadsInBackups()).isSubsetOf(0L, 1L);
+  /** The leader hears a's owner late, so that owner's upper bound is far ahead. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnerWaitsOutItsDoubt(boolean plantsFault) {
+    Duration delay = Duration.ofMillis(40);
+    writeInTurn(Duration.ZERO, 0);
+    for (Machine coordinator : stage.cluster.machines(Role.COORDINATOR)) {
+      stage
+          .world
+          .links()
+          .impair(stage.world.machine("storage-1").address(), coordinator.address(), delay, 0);
+    }
+    if (plantsFault) {
+      stage.cluster.rewriteStorageRequests(request ->
+          request instanceof ShareTime(long lease, LeaderTime sentAt, long until, var echo)
+                  && stage.state().leases().get(lease).node().name().equals("storage-1")
+              ? new ShareTime(
+                  lease,
+                  new LeaderTime(sentAt.clock(), sentAt.nanos() + delay.toNanos() * 9 / 10),
+                  until,
+                  echo)
+              : request);
+    }
+    assertThat(leadsAtMoments().stream().anyMatch(lead -> lead < 0)).isEqualTo(plantsFault);
   }
 
-  @Test
-  void eachRoundOfTheArchiveHoldsOneMoment() {
-    writeInTurn(Duration.ofMillis(20), 0);
+  @ParameterizedTest
+  @ValueSource(ints = {20, 150})
+  void eachRoundOfTheArchiveHoldsOneMoment(int delayMillis) {
+    writeInTurn(Duration.ofMillis(delayMillis), 0);
     var archive = StageArchive.start(stage, folder);
     for (int i = 0; i < 6; i++) {
       archive.awaitRound();
-      assertThat(restore("copy" + i, folder, null)).doesNotContain("perhaps");
+      restore("copy" + i, folder, null);
       assertThat(leadIn("copy" + i)).isIn(0L, 1L);
     }
   }
 
-  @Test
-  void noWriteWaitsForASlowOwnerAndTheRestoreSaysWhatItCannotKnow() {
-    writeInTurn(Duration.ofMillis(150), 0);
-    List<Long> pauses = new ArrayList<>();
-    stage
-        .world
-        .links()
-        .watchArrivals(request -> {
-          if (request instanceof PauseLog pause) {
-            pauses.add(pause.millis());
-          }
-        });
-    StageArchive.start(stage, folder);
-    assertThat(pauses).containsOnly(0L);
-    assertThat(restore("copy", folder, null)).contains("perhaps some later writes");
+  @ParameterizedTest
+  @CsvSource({"20, 0", "150, 0", "1, 0.1"})
+  void aMomentBetweenRoundsNeverHoldsOnlyTheSecond(int delayMillis, double loss) {
+    writeInTurn(Duration.ofMillis(delayMillis), loss);
+    assertThat(leadsAtMoments()).isSubsetOf(0L, 1L);
   }
 
   @Test
-  @ExpectedToFail("the owners pause only for a round's own checkpoint")
-  void aMomentBetweenRoundsNeverHoldsOnlyTheSecond() {
+  void theMomentBeforeAStatementHasEveryEarlierWriteInOrder() {
+    writeInTurn(Duration.ofMillis(20), 0);
+    StageArchive.start(stage, folder);
+    for (int i = 0; i < 6; i++) {
+      long acknowledged = count("a");
+      restore("copy" + i, folder, new Wish(null, null, deleteFromOtherTable()));
+      assertThat(leadIn("copy" + i)).isIn(0L, 1L);
+      assertThat(count("copy" + i + ".a")).isGreaterThanOrEqualTo(acknowledged);
+      assertThat(count("copy" + i + ".other")).isOne();
+    }
+  }
+
+  @Test
+  void noWriteWaitsForAnotherOwner() {
+    ownerOfNew("a", "storage-1");
+    Machine slow = ownerOfNew("b", "storage-2");
+    delayNews(List.of(slow), slow, slow, Duration.ofMillis(150), 0);
+    StageArchive.start(stage, folder);
+    var client =
+        new TextClient(stage.world, stage.cluster, stage.cluster.machines(Role.GATEWAY).getFirst());
+    for (long end = stage.world.nanoTime() + Duration.ofSeconds(12).toNanos();
+        stage.world.nanoTime() < end; ) {
+      long began = stage.world.nanoTime();
+      assertThat(stage.await(client.write(DATABASE, "a n=1i")).error()).isEmpty();
+      assertThat(Duration.ofNanos(stage.world.nanoTime() - began))
+          .isLessThan(Duration.ofMillis(30));
+    }
+  }
+
+  @Test
+  void whileAnOwnerLacksTheLeadersTimeOnlyAStatementsMomentIsRefused() {
     writeInTurn(Duration.ofMillis(20), 0);
     var archive = StageArchive.start(stage, folder);
-    for (int i = 0; i < 6; i++) {
-      restore("copy" + i, folder, archive.moment());
+    long deaf =
+        stage.state().leases().all().stream().filter(Lease::isLive).findFirst().orElseThrow().id();
+    stage.cluster.rewriteStorageRequests(request ->
+        request instanceof ShareTime was && was.lease() == deaf
+            ? new ShareTime(0, was.sentAt(), was.until(), was.echo())
+            : request);
+    stage.world.runFor(Duration.ofSeconds(6));
+    Wish earlier = archive.moment();
+    long statement = deleteFromOtherTable();
+    Wish later = archive.moment();
+    stage.cluster.rewriteStorageRequests(request -> request);
+    archive.awaitRound();
+
+    restore("later", folder, later);
+    assertThat(leadIn("later")).isIn(0L, 1L);
+    String refusal = archive.tryRestore("copy", DATABASE, new Wish(null, null, statement), null);
+    assertThat(archive.tryRestore("copy", DATABASE, earlier, null)).isEqualTo(refusal);
+    Matcher nearest = Pattern.compile("no moment between (\\S+) and (\\S+),").matcher(refusal);
+    assertThat(nearest.find()).as(refusal).isTrue();
+    for (int i = 1; i <= 2; i++) {
+      restore(
+          "copy" + i, folder, new Wish(null, Instant.parse(nearest.group(i)).toEpochMilli(), 0));
       assertThat(leadIn("copy" + i)).isIn(0L, 1L);
     }
+  }
+
+  @Test
+  void aClockThatLeapsIsSharedAnew() {
+    writeInTurn(Duration.ofMillis(20), 0);
+    StageArchive.start(stage, folder);
+    stage.cluster.distortStorageReplies(reply ->
+        reply instanceof ClockReading was
+            ? new ClockReading(was.nanos() + Duration.ofSeconds(1).toNanos(), was.fits())
+            : reply);
+    stage.world.runFor(Duration.ofSeconds(1));
+    stage.cluster.distortStorageReplies(reply -> reply);
+    assertThat(leadsAtMoments()).isSubsetOf(0L, 1L);
+  }
+
+  /** Gives the procedure's id. */
+  private long deleteFromOtherTable() {
+    run(
+        "CREATE TABLE IF NOT EXISTS other (k BIGINT PRIMARY KEY)",
+        "INSERT INTO other VALUES (1)",
+        "DELETE FROM other");
+    return (Long)
+        rows("SELECT max(procedure_id) FROM system.changes WHERE statement LIKE 'DELETE%'")
+            .getFirst()
+            .getFirst();
+  }
+
+  private List<Long> leadsAtMoments() {
+    var archive = StageArchive.start(stage, folder);
+    List<Long> leads = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      restore("copy" + i, folder, archive.moment());
+      leads.add(leadIn("copy" + i));
+    }
+    assertThat(count("copy5.b")).isGreaterThan(count("copy0.b"));
+    return leads;
   }
 
   /** Writes to a and b in turn, through two gateways. News reaches b's side late. */
@@ -140,12 +235,10 @@ final class CheckpointOrderTest extends SqlStage {
     return leads;
   }
 
-  /** Gives what the reply says was restored. */
-  private String restore(String copy, Path from, Wish wish) {
+  private void restore(String copy, Path from, Wish wish) {
     Result result =
         stage.run(new Operation.Restore(copy, from.toString(), null, 0, DATABASE, wish, false));
     assertThat(result.failure()).isNull();
-    return result.subject();
   }
 
   /** At any one moment, a has as many rows as b, or one more. */

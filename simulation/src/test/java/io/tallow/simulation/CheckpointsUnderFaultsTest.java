@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.Archived;
+import io.tallow.wire.LeaderTime;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionCheckpoint;
 import io.tallow.wire.RegionRequest;
@@ -30,6 +31,7 @@ final class CheckpointsUnderFaultsTest {
     STAGES_ARE_ALWAYS_DISCARDED,
     BLOCKS_ROWS_ARE_NOT_STORED_AGAIN,
     LOGS_ARE_NOT_CUT,
+    LOGS_ARE_CUT_BY_STAMPS_ALONE,
     SUCCESSORS_LOGS_ARE_LEFT_OUT;
 
     Request<?> plantIn(Request<?> request) {
@@ -62,6 +64,9 @@ final class CheckpointsUnderFaultsTest {
               .toList();
       return new RegionCheckpoint(
           this == LOGS_ARE_NOT_CUT ? Long.MAX_VALUE : was.stamp(),
+          this == LOGS_ARE_NOT_CUT || this == LOGS_ARE_CUT_BY_STAMPS_ALONE
+              ? new LeaderTime(was.cut().clock(), Long.MAX_VALUE)
+              : was.cut(),
           was.nowNanos(),
           was.regionId(),
           was.epoch(),

@@ -120,6 +120,10 @@ final class IdealConsensus {
     rewrite = change;
   }
 
+  byte[] lastEntry() {
+    return entries.getLast();
+  }
+
   void afterEachCommit(Runnable action) {
     afterCommit = action;
   }

@@ -85,8 +85,7 @@ final class RandomBackups {
       run.world.runUntil(restored::isDone, Duration.ofMinutes(1));
       RestoredTenant.require(
           restored.isDone() && restored.join().failure() == null, restored.getNow(null));
-      RestoredTenant.compareExact(
-          client, copy, backup.tenant, backup.first, backup.last, backup.folder);
+      RestoredTenant.compare(client, copy, backup.tenant, backup.first, backup.last, backup.folder);
       client.decide(copy, "DROP DATABASE " + copy);
     }
     return compared;

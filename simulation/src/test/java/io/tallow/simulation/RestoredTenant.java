@@ -19,26 +19,12 @@ final class RestoredTenant {
 
   private RestoredTenant() {}
 
-  /** {@code first} and {@code last} are the places in the history that the copy may hold. */
+  /**
+   * {@code first} and {@code last} are the places in the history that the copy may hold. Only the
+   * write that was under way at its checkpoint may be partly there.
+   */
   static void compare(
       TextClient client, String copy, SqlTenant tenant, int first, int last, String source) {
-    compare(client, copy, tenant, first, last, source, Integer.MAX_VALUE);
-  }
-
-  /** The owners paused for its checkpoint, so only the write then under way may be partly there. */
-  static void compareExact(
-      TextClient client, String copy, SqlTenant tenant, int first, int last, String source) {
-    compare(client, copy, tenant, first, last, source, 2);
-  }
-
-  private static void compare(
-      TextClient client,
-      String copy,
-      SqlTenant tenant,
-      int first,
-      int last,
-      String source,
-      int reach) {
     List<Statement> history = tenant.history();
     List<Statement> during = history.subList(first, Math.min(history.size() - 1, last) + 1);
     Map<String, Map<List<Object>, Long>> found = new HashMap<>();
@@ -57,7 +43,7 @@ final class RestoredTenant {
         });
     require(
         IntStream.range(0, during.size())
-            .anyMatch(i -> matches(found, during.stream().skip(i).limit(reach).toList())),
+            .anyMatch(i -> matches(found, during.stream().skip(i).limit(2).toList())),
         source
             + " holds "
             + found

@@ -1,9 +1,11 @@
 package io.tallow.simulation;
 
+import io.tallow.coordinator.replica.Entry;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Codec;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Links;
 import io.tallow.wire.simulated.Machine;
@@ -51,6 +53,7 @@ final class Simulation {
   final List<SqlTenant> tenants = new ArrayList<>();
   private final List<AlarmTenant> alarms = new ArrayList<>();
   private final long seed;
+  private final IdealConsensus consensus;
   private Runnable commitWatcher = () -> {};
   private boolean loaded = true;
   private int acknowledgedWrites;
@@ -64,7 +67,7 @@ final class Simulation {
     world = new World(seed);
     violations = new Invariant.Violations(world);
     catalog = new CommittedCatalog(world, violations);
-    IdealConsensus consensus = new IdealConsensus(world, violations);
+    consensus = new IdealConsensus(world, violations);
     cluster = new SimulatedCluster(world, consensus);
     cluster.deputiesAlways |= seed >= FIRST_SEED_WITH_DEPUTIES;
     history = new RowHistory(world, violations, catalog);
@@ -117,6 +120,10 @@ final class Simulation {
           replyChecks.answered(node, request, reply, failure);
           observer.answered(node, request, reply, failure);
         });
+  }
+
+  Entry lastEntry() {
+    return Codec.decode(consensus.lastEntry(), Entry.class);
   }
 
   void afterEachCommit(Runnable watcher) {

@@ -42,6 +42,8 @@ final class SqlTenant {
   /** The statements that have succeeded, after one that stands for the empty database. */
   private final List<Statement> history = new ArrayList<>();
 
+  private final List<Long> answeredAt = new ArrayList<>();
+
   private int settled;
   private CompletableFuture<?> work = completedFuture(null);
   private String latest = "";
@@ -75,6 +77,11 @@ final class SqlTenant {
 
   List<Statement> history() {
     return history;
+  }
+
+  /** The place in the history of the last statement that had been answered by then. */
+  int placeAt(long nanoTime) {
+    return (int) answeredAt.stream().takeWhile(time -> time < nanoTime).count();
   }
 
   int successes() {
@@ -135,6 +142,7 @@ final class SqlTenant {
     settled = states.size() - 1;
     if (answer.succeeded()) {
       history.add(statement);
+      answeredAt.add(world.nanoTime());
     }
     successes += answer.succeeded() ? 1 : 0;
   }

@@ -14,7 +14,7 @@ import io.tallow.storage.upkeep.Census;
 import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.storage.upkeep.Purges;
 import io.tallow.storage.write.ChangeLog;
-import io.tallow.storage.write.CheckpointPauses;
+import io.tallow.storage.write.LeaderClock;
 import io.tallow.storage.write.WriteGate;
 import io.tallow.storage.write.Writes;
 import io.tallow.wire.ArchiveRequest;
@@ -24,6 +24,7 @@ import io.tallow.wire.Metric;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.fair.BackgroundBudget;
+import io.tallow.wire.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,7 +37,8 @@ final class LeaseWork {
   private final BackgroundBudget background;
   private final Regions regions;
   private final Writes writes;
-  private final CheckpointPauses pauses;
+  private final Loop loop;
+  private final LeaderClock leaderClock = new LeaderClock();
   private final WriteGate gate;
   private final Scans scans;
   private final Census census;
@@ -56,9 +58,10 @@ final class LeaseWork {
     briefer = new Briefer(services, regions, log::segments);
     handovers = new Handovers(services, regions, log::segments);
     VersionCheck versions = new VersionCheck(services.coordinator());
-    pauses = new CheckpointPauses(services.loop());
+    loop = services.loop();
     ChangeLog changes =
-        new ChangeLog(log, services.network().stamp(), pauses, regions, housekeeper, briefer);
+        new ChangeLog(
+            log, services.network().stamp(), loop, leaderClock, regions, housekeeper, briefer);
     gate = new WriteGate(lease, regions);
     writes = new Writes(services, changes, gate, regions, versions, housekeeper);
     procedureWork =
@@ -113,13 +116,9 @@ final class LeaseWork {
         background.noteLiveRequest();
         yield writes.write(write);
       }
-      case StorageRequest.PauseLog pause -> {
-        requireLease(pause.lease());
-        yield CompletableFuture.completedFuture(pauses.begin(pause));
-      }
-      case StorageRequest.ResumeLog resume -> {
-        requireLease(resume.lease());
-        yield CompletableFuture.completedFuture(pauses.end(resume));
+      case StorageRequest.ShareTime call -> {
+        requireLease(call.lease());
+        yield CompletableFuture.completedFuture(leaderClock.hear(call, loop.nanoTime()));
       }
       case StorageRequest.Scan scan -> scans.scan(scan);
       case StorageRequest.Measure measure -> census.measure(measure);

@@ -267,7 +267,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Long> append(List<LogRecord> records) {
+  public CompletableFuture<Long> append(List<LogRecord> records, long holdNanos) {
     long entry = entries++;
     return disksAnswer.thenApply(_ -> entry);
   }

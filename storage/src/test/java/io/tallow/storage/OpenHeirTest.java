@@ -141,7 +141,7 @@ final class OpenHeirTest {
   }
 
   private static byte[] payloadOf(long entry) {
-    return new Change(Change.Kind.ROWS, idOf(entry), 0, rowOf(entry)).toPayload(0, false);
+    return new Change(Change.Kind.ROWS, idOf(entry), 0, rowOf(entry)).toPayload(0, null, false);
   }
 
   private static ChangeId idOf(long entry) {

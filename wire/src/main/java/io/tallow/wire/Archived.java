@@ -68,11 +68,11 @@ public final class Archived {
    * @param base the round whose whole catalog it builds on
    * @param round the first that holds all of it
    * @param millis its moment, by the leader's clock
-   * @param isExact false if it may hold writes that began after that moment (S26)
+   * @param cut that of the entry which it precedes
    */
   @Since(6)
   public record Point(
-      String history, long base, long round, long stamp, long millis, boolean isExact) {}
+      String history, long base, long round, long stamp, long millis, LeaderTime cut) {}
 
   /**
    * The checkpoint that an operator asks for. Without a time or a procedure it is the latest.

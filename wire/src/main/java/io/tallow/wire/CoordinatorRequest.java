@@ -441,10 +441,6 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   record CommitRound(ArchiveState.Head round, long highestStamp)
       implements CoordinatorRequest<Done> {}
 
-  /** Commits a round's checkpoint at once, since the owners have paused for it (S26). */
-  @Since(6)
-  record TakeCheckpoint(String history, long pause) implements CoordinatorRequest<Done> {}
-
   /** Gives up a history's earlier rounds, unless a restore is reading one. */
   @Since(6)
   record RaiseFloor(String ownHistory, ArchiveState.Floor floor)

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * All that it takes to rebuild one region as a checkpoint has it (S26).
  *
  * @param stamp only log records with a lower one count
+ * @param cut and of those, only the ones from before this time
  * @param logs oldest first
  * @param correction the id of one that has committed and may still be staged, or 0
  * @param blockRows a row batch that has committed, and that the logs may lack
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent")
 public record RegionCheckpoint(
     long stamp,
+    LeaderTime cut,
     long nowNanos,
     long regionId,
     long epoch,

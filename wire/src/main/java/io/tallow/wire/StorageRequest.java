@@ -320,16 +320,23 @@ public sealed interface StorageRequest<R> extends Request<R> {
   @Since(5)
   record TakeOver(long lease, RegionSpec spec) implements StorageRequest<Applied> {}
 
-  /** Keeps new writes out of a lease's log while a checkpoint commits, for so long at most. */
+  /**
+   * Tells an owner the leader's time, for its log's records (S26).
+   *
+   * @param until the last time at which the leader may cut that log, unless it calls again
+   * @param echo of the last reply
+   */
   @Since(6)
-  record PauseLog(long lease, long id, long millis) implements StorageRequest<Done> {}
+  record ShareTime(long lease, LeaderTime sentAt, long until, @Nullable Echo echo)
+      implements StorageRequest<ClockReading> {
+    /** A reading of the owner's clock, and the leader's time when that arrived. */
+    @Since(6)
+    public record Echo(long reading, long arrivedAt) {}
+  }
 
+  /** {@code fits} is false if the call was out of date, or the calls contradict each other. */
   @Since(6)
-  record ResumeLog(long lease, long id) implements StorageRequest<Resumed> {}
-
-  /** The stamp is of the records since the pause began. It is 0 if the pause is unknown. */
-  @Since(6)
-  record Resumed(long lowestStampLogged) {}
+  record ClockReading(long nanos, boolean fits) {}
 
   /** Asks an owner where a region goes, or went, after its release. */
   @Since(5)

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 
@@ -44,6 +43,7 @@ final class LostSite extends Scenario {
   private static final long BLUR = 3 * RunClock.SECOND;
 
   private static final String COUNTER = "counter";
+  private static final String TURNS = "turns";
   private static final String PROGRESS =
       "SELECT lag::bigint, coalesce((extract(epoch FROM recoverable_to) * 1000)::bigint, 0) FROM system.archive";
 
@@ -61,9 +61,12 @@ final class LostSite extends Scenario {
     run.admin().order("archive/start?" + folder);
     var watch = new Watch(run);
     Pause.until("the first round", Run.RECOVERY_LIMIT, () -> watch.look() != 0);
+    run.gateways().execute(null, "CREATE DATABASE " + TURNS + " WITH (regions = 8)");
+    Future<Long> turns = Parallel.start(() -> writeInTurn(run.gateways()));
     watch.keepLooking(3);
     long moment = RunClock.now();
     watch.keepLooking(4);
+    long written = Parallel.join(turns);
 
     Active lostHost = run.faults().begin(FaultKind.KILL, testbed.onHost(archivist(run).host()));
     watch.keepLooking(25);
@@ -91,6 +94,13 @@ final class LostSite extends Scenario {
         "restore?db=earlier&ttl=keep&from=%s&at=%s&%s"
             .formatted(database, RunClock.instant(moment), folder));
     run.workload().readCopy(gateways, "earlier", moment - 1000, moment + BLUR);
+    admin.order(
+        "restore?db=%s&ttl=keep&at=%s&%s".formatted(TURNS, RunClock.instant(moment), folder));
+    Rows kept = gateways.execute(TURNS, "SELECT count(*), max(n) FROM counted");
+    run.expect(
+        kept.integer(0, 0) == kept.integer(0, 1) && kept.integer(0, 0) < written,
+        "of %d writes in turn, a moment amid them has %d, up to number %d"
+            .formatted(written, kept.integer(0, 0), kept.integer(0, 1)));
 
     admin.order("archive/start?" + folder);
     Pause.until(
@@ -126,12 +136,24 @@ final class LostSite extends Scenario {
     Pause.until("a new site", Run.RECOVERY_LIMIT, () -> admin.nodesUp().size() == site.size());
   }
 
+  /** Writes the numbers from 1 on, each through the next gateway, and gives the last. */
+  private static long writeInTurn(Gateways gateways) throws IOException {
+    long end = RunClock.now() + 7 * RunClock.SECOND;
+    long n = 0;
+    while (RunClock.now() < end) {
+      gateways.untilDecided(writeOf(TURNS, ++n)).orThrow();
+    }
+    return n;
+  }
+
+  private static Gateways.Attempt writeOf(String database, long n) {
+    return client -> client.write(database, "counted,k=k%d n=%di %d".formatted(n % 16, n, n));
+  }
+
   /** Writes numbers from before the hand-over until after its end. Gives the acknowledged ones. */
   private static Set<Long> handOverAmidWrites(Gateways gateways, Admin admin) throws IOException {
     gateways.execute(null, "CREATE DATABASE " + COUNTER);
-    LongFunction<Gateways.Attempt> write =
-        n -> client -> client.write(COUNTER, "counted,k=k%d n=%di %d".formatted(n % 16, n, n));
-    gateways.untilDecided(write.apply(0)).orThrow();
+    gateways.untilDecided(writeOf(COUNTER, 0)).orThrow();
     Set<Long> acknowledged = new HashSet<>(Set.of(0L));
     Future<Boolean> handOver =
         Parallel.start(() -> {
@@ -141,7 +163,7 @@ final class LostSite extends Scenario {
         });
     long n = 0;
     for (int afterwards = 0; afterwards < 20; afterwards += handOver.isDone() ? 1 : 0) {
-      if (gateways.once(gateways.next(), write.apply(++n)).call().succeeded()) {
+      if (gateways.once(gateways.next(), writeOf(COUNTER, ++n)).call().succeeded()) {
         acknowledged.add(n);
       } else {
         Pause.sleep(Duration.ofMillis(20));

@@ -83,7 +83,7 @@ final class ArchiveReader {
     for (byte[] bytes :
         rounds.stream().skip(1).flatMap(round -> round.entries().stream()).toList()) {
       Entry entry = Codec.decode(bytes, Entry.class);
-      if (!entry.changes().isEmpty() && committed.cluster().index() + 1 >= point.stamp()) {
+      if (point.cut().equals(entry.cut())) {
         millis = entry.wallMillis();
         break;
       }
@@ -97,6 +97,7 @@ final class ArchiveReader {
     return new Checkpoint(
         committed.cluster(),
         committed.ledger(),
+        point.cut(),
         TimeUnit.MILLISECONDS.toNanos(millis),
         time == null ? ClusterTime.UNKNOWN.nanos() : time.nanos(),
         List.copyOf(committed.cluster().catalog().databases()));

@@ -4,18 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.procedures.ArchivedTables;
-import io.tallow.coordinator.procedures.LogPause;
 import io.tallow.coordinator.procedures.Parallel;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
-import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.ArchiveState;
 import io.tallow.wire.ArchivistRequest;
-import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskRequest.Pin;
 import io.tallow.wire.Done;
 import io.tallow.wire.Role;
@@ -41,7 +38,7 @@ public final class Archivist {
   private static final Duration APPOINTMENT = Duration.ofSeconds(10);
 
   private static final Duration RENEWAL = Pin.LASTS.dividedBy(10);
-  private static final Duration COMMIT_LIMIT = Duration.ofSeconds(10);
+  private static final Duration CHECKPOINT_LIMIT = Duration.ofSeconds(10);
   private static final Duration PIN_LIMIT = Duration.ofMillis(500);
 
   private final Environment environment;
@@ -54,7 +51,6 @@ public final class Archivist {
   private long keptFromMillis;
   private boolean mayLeaveGap;
   private @Nullable CompletableFuture<Capture> wanted;
-  private Change wantedChange = new Change.CheckpointTaken(0);
 
   public Archivist(
       Environment environment, CoordinatorClient leader, Supplier<Committed> committed) {
@@ -77,7 +73,7 @@ public final class Archivist {
       return before.apply(entry, touched);
     }
     CompletableFuture<Capture> waiting = wanted;
-    if (waiting != null && entry.changes().contains(wantedChange)) {
+    if (waiting != null && entry.cut() != null && !entry.changes().isEmpty()) {
       wanted = null;
       Capture checkpoint = Capture.of(before, entry);
       // By then the stamp of this process has risen.
@@ -168,28 +164,19 @@ public final class Archivist {
                 .exceptionally(_ -> Done.DONE));
   }
 
-  /**
-   * A round goes on even if the owners' pause fails, since any row is worth more than its order.
-   */
-  CompletableFuture<Capture> nextCheckpoint(String history) {
-    var pause = new LogPause(environment, state(), Capture.unsealed(state().leases().all()));
+  /** The leader changes the catalog every second. */
+  CompletableFuture<Capture> nextCheckpoint() {
     var captured = new CompletableFuture<Capture>();
     wanted = captured;
-    wantedChange = new Change.CheckpointTaken(pause.id());
-    return pause
-        .begin(LogPause.USUAL_LIMIT)
-        .thenCompose(_ ->
-            leader.call(new CoordinatorRequest.TakeCheckpoint(history, pause.id()), COMMIT_LIMIT))
-        .thenCompose(_ -> {
-          loop()
-              .schedule(
-                  COMMIT_LIMIT,
-                  () ->
-                      captured.completeExceptionally(
-                          new TallowException(
-                              ErrorCode.UNAVAILABLE, "the archivist is behind the leader")));
-          return pause.end().thenCombine(captured, (ended, capture) -> capture.after(ended));
-        });
+    loop()
+        .schedule(
+            CHECKPOINT_LIMIT,
+            () ->
+                captured.completeExceptionally(
+                    new TallowException(
+                        ErrorCode.UNAVAILABLE,
+                        "there is no checkpoint, since a storage node does not answer the leader or the archivist is behind")));
+    return captured;
   }
 
   ClusterState state() {

@@ -1,12 +1,13 @@
 package io.tallow.coordinator.archive;
 
-import io.tallow.coordinator.procedures.LogPause;
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
-import java.util.Collection;
+import io.tallow.wire.LeaderTime;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,14 +21,13 @@ import java.util.TreeMap;
  * @param millis when the leader wrote that entry
  * @param retainedFrom by lease, the first entry of its log that the checkpoint may need
  * @param writers the leases whose logs it cuts at its stamp
- * @param isExact whether the owners paused for it
  */
 record Capture(
     Committed.Snapshot snapshot,
     long millis,
     Map<Long, Long> retainedFrom,
     Set<Long> writers,
-    boolean isExact) {
+    LeaderTime cut) {
   static Capture of(Committed committed, Entry next) {
     ClusterState state = committed.cluster();
     Map<Long, Long> retainedFrom = new TreeMap<>();
@@ -38,19 +38,8 @@ record Capture(
         writers.add(lease.id());
       }
     }
-    return new Capture(committed.snapshot(), next.wallMillis(), retainedFrom, writers, false);
-  }
-
-  static List<Long> unsealed(Collection<Lease> leases) {
-    return leases.stream()
-        .filter(each -> each.phase() != Lease.Phase.SEALED)
-        .map(Lease::id)
-        .toList();
-  }
-
-  Capture after(LogPause.Ended pause) {
-    boolean held = pause.covers(stamp(), unsealed(snapshot.cluster().leases()));
-    return new Capture(snapshot, millis, retainedFrom, writers, held);
+    return new Capture(
+        committed.snapshot(), next.wallMillis(), retainedFrom, writers, requireNonNull(next.cut()));
   }
 
   long stamp() {

@@ -5,14 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.coordinator.archive.History.Chain;
 import io.tallow.coordinator.archive.History.Marker;
 import io.tallow.coordinator.procedures.Parallel;
-import io.tallow.coordinator.procedures.Task;
-import io.tallow.coordinator.replica.Entry;
 import io.tallow.disk.backup.ArchiveFolder;
-import io.tallow.procedure.Event;
-import io.tallow.procedure.Undo;
 import io.tallow.wire.Archived.Point;
 import io.tallow.wire.Archived.Wish;
-import io.tallow.wire.Codec;
 import io.tallow.wire.Reports;
 import io.tallow.wire.runtime.Loop;
 import java.time.Instant;
@@ -30,20 +25,23 @@ public record PointSearch(ArchiveFolder folder) {
   /** The checkpoint, or else why one history does not have it. */
   private record Answer(History history, @Nullable Point point, String lack) {}
 
-  private record Moment(long stamp, long millis) {}
-
   private record Kept(History history, boolean isClaimed, List<Chain> chains) {
-    Answer at(long base, Round round, Moment moment) {
+    Answer at(long base, Round round, Moments.Moment moment) {
       return new Answer(
           history,
           new Point(
-              history.id(),
-              base,
-              round.number(),
-              moment.stamp,
-              moment.millis,
-              round.isExact() && moment.stamp == round.stamp()),
+              history.id(), base, round.number(), moment.stamp(), moment.millis(), moment.cut()),
           "");
+    }
+
+    Answer of(long base, Round round, Moments.Found found) {
+      return switch (found) {
+        case Moments.Moment moment -> at(base, round, moment);
+        case Moments.Missing(long before, long after) ->
+            lacks(
+                "has no moment between %s and %s, when the leader had changed or a storage node did not answer it; choose one of those with --at"
+                    .formatted(time(before), time(after)));
+      };
     }
 
     Answer lacks(String why) {
@@ -174,8 +172,7 @@ public record PointSearch(ArchiveFolder folder) {
   private static CompletableFuture<Answer> own(Kept kept, Marker marker) {
     return kept.history
         .read(marker)
-        .thenApply(round ->
-            kept.at(marker.chain().first(), round, new Moment(round.stamp(), round.millis())));
+        .thenApply(round -> kept.at(marker.chain().first(), round, Moments.own(round)));
   }
 
   /** The first checkpoint from that time on, so that it has every write acknowledged by then. */
@@ -201,7 +198,8 @@ public record PointSearch(ArchiveFolder folder) {
               ? own(kept, found.get())
               : kept.history
                   .read(found.get())
-                  .thenApply(round -> kept.at(chain.first(), round, firstFrom(round, millis)));
+                  .thenApply(
+                      round -> kept.of(chain.first(), round, Moments.firstFrom(round, millis)));
         });
   }
 
@@ -213,18 +211,6 @@ public record PointSearch(ArchiveFolder folder) {
             .filter(each -> !each.followsAGap())
             .map(each -> new Marker(each, each.first(), each.millis()));
     return history.markers(chain).thenApply(own -> Stream.concat(own.stream(), last).toList());
-  }
-
-  private static Moment firstFrom(Round round, long millis) {
-    long stamp = round.firstStamp();
-    for (byte[] bytes : round.entries()) {
-      Entry entry = Codec.decode(bytes, Entry.class);
-      if (!entry.changes().isEmpty() && entry.wallMillis() >= millis) {
-        return new Moment(stamp, entry.wallMillis());
-      }
-      stamp += entry.changes().size();
-    }
-    return new Moment(stamp, round.millis());
   }
 
   private CompletableFuture<Answer> before(Kept kept, long procedure) {
@@ -250,8 +236,8 @@ public record PointSearch(ArchiveFolder folder) {
                     rounds.stream()
                         .skip(1)
                         .flatMap(round ->
-                            beforeCommit(round, procedure).stream()
-                                .map(moment -> kept.at(chain.first(), round, moment)))
+                            Moments.beforeCommit(round, procedure).stream()
+                                .map(moment -> kept.of(chain.first(), round, moment)))
                         .findFirst()))
         .thenCompose(found -> {
           if (found.isPresent()) {
@@ -266,27 +252,6 @@ public record PointSearch(ArchiveFolder folder) {
           }
           return before(kept, procedure, number + 1);
         });
-  }
-
-  private static Optional<Moment> beforeCommit(Round round, long procedure) {
-    long next = round.firstStamp();
-    var latest = new Moment(next, round.previousMillis());
-    for (byte[] bytes : round.entries()) {
-      Entry entry = Codec.decode(bytes, Entry.class);
-      latest = entry.changes().isEmpty() ? latest : new Moment(next, entry.wallMillis());
-      if (entry.events().stream().anyMatch(event -> commits(event, procedure))) {
-        return Optional.of(latest);
-      }
-      next += entry.changes().size();
-    }
-    return Optional.empty();
-  }
-
-  private static boolean commits(Event<Task> event, long procedure) {
-    return (event instanceof Event.Finished<Task> finished && finished.id() == procedure)
-        || (event instanceof Event.Advanced<Task> advanced
-            && advanced.id() == procedure
-            && advanced.step().undo() instanceof Undo.Impossible);
   }
 
   private static String time(long millis) {

@@ -1,15 +1,16 @@
 package io.tallow.coordinator.archive;
 
 import io.tallow.model.version.Since;
+import io.tallow.wire.LeaderTime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one round adds to its history. The checkpoint before each of its entries can be restored,
- * and so can the one after the last, which is the round's own.
+ * What one round adds to its history. The checkpoint before each of its entries that has a cut can
+ * be restored, and so can the one after the last, which is the round's own.
  *
  * @param millis the moment of its own checkpoint
- * @param isExact whether the owners paused for that (S26)
+ * @param cut where that cuts the logs
  * @param previousMillis that of the round before it, which it thus names
  * @param firstStamp that of the round before it, or 0 if a gap lies between them. It then has no
  *     entries.
@@ -23,7 +24,7 @@ public record Round(
     long number,
     long stamp,
     long millis,
-    boolean isExact,
+    LeaderTime cut,
     long previousMillis,
     long firstStamp,
     List<byte[]> entries,

@@ -293,7 +293,7 @@ final class Rounds {
     madeProgress("waiting for a checkpoint");
     // After a gap, the pins must be in place before the checkpoint.
     return (from != 0 ? completedFuture(Done.DONE) : archivist.tellDisks(pin()))
-        .thenCompose(_ -> archivist.nextCheckpoint(history.id()))
+        .thenCompose(_ -> archivist.nextCheckpoint())
         .thenCompose(checkpoint -> {
           requireAppointment();
           if (archivist.archive().nextRound() != nextRound()) {
@@ -354,7 +354,7 @@ final class Rounds {
                       number,
                       checkpoint.stamp(),
                       checkpoint.millis(),
-                      checkpoint.isExact(),
+                      checkpoint.cut(),
                       last == null ? 0 : last.millis(),
                       firstStamp,
                       entries.stream().map(Noted::bytes).toList(),

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveKeeper {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int MOST_STRIKES = 3;
+  private static final String STAMP_AHEAD =
+      "a node has heard from a copy of this cluster that is further on, so a round could miss"
+          + " rows; keep the copy apart, stop all nodes at once, and start them";
   private static final ArchivistRequest.Progress UNKNOWN =
       new ArchivistRequest.Progress(
           0, 0, List.of(), "starting", null, ArchivistRequest.Stance.GOES_ON);
@@ -57,6 +60,7 @@ final class ArchiveKeeper {
 
   /** Call it at the start of the term, and after each entry. */
   void wake() {
+    workspace.timeSharing().wake();
     ArchiveState archive = workspace.committed().cluster().archive();
     if (!isAwake && archive != null && archive.isRunning()) {
       isAwake = true;
@@ -79,7 +83,7 @@ final class ArchiveKeeper {
       error = null;
       publishedMillis = 0;
     }
-    workspace.changeAtLeisure(new Change.CheckpointTaken(0));
+    workspace.changeAtLeisure(new Change.CheckpointTaken());
     NodeIdentity chosen = choose();
     long expected = indexAtLastCall;
     indexAtLastCall = workspace.committed().cluster().index();
@@ -145,12 +149,6 @@ final class ArchiveKeeper {
     return Math.min(settled, workspace.wallClockMillis()) - archive.keepMillis();
   }
 
-  CompletableFuture<Done> take(CoordinatorRequest.TakeCheckpoint request) {
-    running(request.history());
-    workspace.change(new Change.CheckpointTaken(request.pause()));
-    return workspace.answer(() -> Done.DONE);
-  }
-
   CompletableFuture<Done> commit(CoordinatorRequest.CommitRound request) {
     ArchiveState.Head round = request.round();
     ArchiveState archive = running(round.history());
@@ -158,12 +156,8 @@ final class ArchiveKeeper {
       if (round.round() != archive.nextRound()) {
         throw new TallowException(ErrorCode.UNAVAILABLE, "another archivist has made this round");
       }
-      long heard = workspace.term().environment().network().stamp().index();
-      if (Math.max(heard, request.highestStamp()) > workspace.state().index()) {
-        throw new TallowException(
-            ErrorCode.INVALID_VALUE,
-            "a node has heard from a copy of this cluster that is further on, so a round could miss"
-                + " rows; keep the copy apart, stop all nodes at once, and start them");
+      if (Math.max(heardStamp(), request.highestStamp()) > workspace.state().index()) {
+        throw new TallowException(ErrorCode.INVALID_VALUE, STAMP_AHEAD);
       }
       workspace.change(new Change.ArchiveSet(archive.after(round)));
     }
@@ -195,6 +189,15 @@ final class ArchiveKeeper {
     return archive;
   }
 
+  private long heardStamp() {
+    return workspace.term().environment().network().stamp().index();
+  }
+
+  /** Once rounds are refused, the pins go, and the next archivist first fails for want of logs. */
+  private @Nullable String causeOfError() {
+    return error != null && heardStamp() > workspace.state().index() ? STAMP_AHEAD : error;
+  }
+
   /** The lag is an age by the leader's own clock, so it grows whatever is away. */
   Reports.@Nullable Archive report() {
     ArchiveState archive = workspace.state().archive();
@@ -216,7 +219,7 @@ final class ArchiveKeeper {
         Math.max(0, workspace.wallClockMillis() - since),
         latest.otherClaims(),
         latest.activity(),
-        isCurrent ? error : null,
+        isCurrent ? causeOfError() : null,
         archive.handOver());
   }
 }

@@ -10,6 +10,7 @@ import io.tallow.model.Backoff;
 import io.tallow.model.ClusterTime;
 import io.tallow.procedure.Event;
 import io.tallow.wire.Codec;
+import io.tallow.wire.LeaderTime;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +76,7 @@ final class EntryWriter {
   private final long author;
   private final LongSupplier unconfirmedSince;
   private final Supplier<@Nullable ClusterTime> time;
+  private final Supplier<@Nullable LeaderTime> cut;
   private final Runnable beforeClosing;
   private final Runnable afterOverfull;
   private Batch open = new Batch();
@@ -91,6 +93,7 @@ final class EntryWriter {
       long sequence,
       LongSupplier unconfirmedSince,
       Supplier<@Nullable ClusterTime> time,
+      Supplier<@Nullable LeaderTime> cut,
       Runnable beforeClosing,
       Runnable afterOverfull) {
     this.afterOverfull = afterOverfull;
@@ -100,6 +103,7 @@ final class EntryWriter {
     this.sequence = sequence;
     this.unconfirmedSince = unconfirmedSince;
     this.time = time;
+    this.cut = cut;
     this.beforeClosing = beforeClosing;
     this.author = term.random().nextLong();
   }
@@ -230,7 +234,8 @@ final class EntryWriter {
             unconfirmedSince.getAsLong(),
             null,
             time.get(),
-            TimeUnit.NANOSECONDS.toMillis(term.environment().loop().wallNanos()));
+            TimeUnit.NANOSECONDS.toMillis(term.environment().loop().wallNanos()),
+            cut.get());
     propose(batch);
   }
 

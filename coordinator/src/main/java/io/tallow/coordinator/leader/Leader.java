@@ -282,7 +282,6 @@ public final class Leader {
       case CoordinatorRequest.Busy r -> membership.busy(r);
       case CoordinatorRequest.Gathered _ ->
           throw new IllegalStateException("the node takes gathered requests apart");
-      case CoordinatorRequest.TakeCheckpoint r -> archive.take(r);
       case CoordinatorRequest.CommitRound r -> archive.commit(r);
       case CoordinatorRequest.RaiseFloor r -> archive.raise(r);
       case AdminRequest<?> r -> admin.handle(r);

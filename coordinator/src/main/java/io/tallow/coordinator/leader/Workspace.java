@@ -53,6 +53,7 @@ public final class Workspace implements Host<Task, Change> {
   private final Liveness liveness;
   private final Fitness fitness;
   private final ClusterClock clock;
+  private final TimeSharing timeSharing = new TimeSharing(this);
   private final Context context;
   private final Executor<Task, Change> executor;
   private final EntryWriter writer;
@@ -86,6 +87,7 @@ public final class Workspace implements Host<Task, Change> {
         new ClusterClock(
             term.environment().loop(), clocks, state, committed::time, config.self().host());
     context = new Context(state, ledger, liveness, fitness, clock, config, term.environment());
+    context.takeCutsFrom(timeSharing::wishForCut);
     executor = new Executor<>(ledger, this, config.limits());
     writer =
         new EntryWriter(
@@ -95,6 +97,7 @@ public final class Workspace implements Host<Task, Change> {
             committed.sequence(),
             unconfirmedSince,
             clock::toStore,
+            timeSharing::cutOfEntry,
             executor::runReadySteps,
             executor::entryClosed);
     priorities = new Priorities(term);
@@ -195,6 +198,10 @@ public final class Workspace implements Host<Task, Change> {
   void mayBeUsable(String node) {
     executor.signal(Fitness.CAPACITY);
     executor.signal(new Fitness.Usable(node));
+  }
+
+  TimeSharing timeSharing() {
+    return timeSharing;
   }
 
   Priorities priorities() {

@@ -1,8 +1,6 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Node;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.model.version.Feature;
 import io.tallow.wire.ArchiveState;
 import io.tallow.wire.Archived;
@@ -61,9 +59,7 @@ public record ArchiveCalls(Context context) {
 
   private <R> CompletableFuture<R> ask(ArchivistRequest<R> request) {
     if (!Feature.ARCHIVE.isOn(context.state().version())) {
-      throw new TallowException(
-          ErrorCode.INVALID_VALUE,
-          "an archive needs a later cluster version; run `tallow cluster version --turn-on` first");
+      throw Feature.refusal("an archive");
     }
     return context.environment().network().call(helpers().getFirst().address(), request, LIMIT);
   }

@@ -14,6 +14,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.draft.StagedName;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Procedure;
+import io.tallow.wire.LeaderTime;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionCheckpoint;
@@ -35,6 +36,7 @@ import java.util.stream.Stream;
 public final class Checkpoint {
   private final ClusterState state;
   private final long stamp;
+  private final LeaderTime cut;
   private final long wallNanos;
   private final long expiryTime;
   private final List<Token> tokens;
@@ -50,10 +52,12 @@ public final class Checkpoint {
   public Checkpoint(
       ClusterState state,
       Ledger<Task> ledger,
+      LeaderTime cut,
       long wallNanos,
       long expiryTime,
       List<Database> databases) {
     this.state = state;
+    this.cut = cut;
     this.wallNanos = wallNanos;
     this.expiryTime = expiryTime;
     this.databases = databases;
@@ -164,6 +168,7 @@ public final class Checkpoint {
     TableRows rows = rowsByRegion.get(region.id());
     return new RegionCheckpoint(
         stamp,
+        cut,
         wallNanos,
         region.id(),
         region.epoch(),

@@ -9,7 +9,6 @@ import static java.util.stream.Collectors.toList;
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.procedures.BackupIndex.Part;
 import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
@@ -21,6 +20,7 @@ import io.tallow.procedure.Outcome;
 import io.tallow.wire.Archived;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Done;
+import io.tallow.wire.LeaderTime;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.runtime.Environment;
@@ -60,10 +60,6 @@ final class CheckpointCopy {
   private static final Backoff PATIENCE_WITH_LOSS =
       Backoff.doubling(Duration.ofSeconds(5), Duration.ofMinutes(10));
 
-  /** An owner that is far away needs more. One that needs more than the most is failed over. */
-  private static final Backoff PAUSE_LIMIT =
-      Backoff.doubling(LogPause.USUAL_LIMIT, Duration.ofMillis(1600));
-
   /** The one step of such a backup. Only the leader's memory has its progress. */
   @Since(6)
   record Copy(Backup.Job job) implements Backup.Writing {
@@ -83,22 +79,16 @@ final class CheckpointCopy {
   /** The work on one checkpoint. A late reply changes only the attempt that asked. */
   private static final class Attempt {
     final Checkpoint checkpoint;
-    final List<Long> writers;
     final List<Source> sources;
     final CheckpointLogs logs;
-
-    /** Null once the owners are known to have kept it. */
-    @Nullable LogPause pause;
 
     final Map<Long, Source> toRebuild = new LinkedHashMap<>();
     final Set<Chunk> toCopy = new LinkedHashSet<>();
     final Map<Long, RegionRequest.Rebuilt> rebuiltById = new HashMap<>();
     @Nullable Long missingSince;
 
-    Attempt(Context context, Backup.Job job, Checkpoint checkpoint, LogPause pause) {
+    Attempt(Context context, Backup.Job job, Checkpoint checkpoint) {
       this.checkpoint = checkpoint;
-      this.pause = pause;
-      writers = Checkpoint.writers(context.state(), job.databases(context));
       sources =
           checkpoint
               .regions()
@@ -120,7 +110,6 @@ final class CheckpointCopy {
 
   private @Nullable Attempt present;
   private int attempts;
-  private int failedPauses;
   private long pinnedFrom = DiskRequest.Pin.NOTHING;
 
   CheckpointCopy(Context context, Ledger<Task> ledger, Backup.Job job) {
@@ -141,13 +130,8 @@ final class CheckpointCopy {
     Attempt attempt = present;
     if (attempt == null) {
       pinnedFrom = context.state().index();
-      return doubt()
-          .orElseGet(
-              () -> context.call("the disk nodes", context.checkpoints()::pin, _ -> pause()));
-    }
-    LogPause pause = attempt.pause;
-    if (pause != null) {
-      return context.call("the owners to resume", _ -> pause.end(), ended -> judge(attempt, ended));
+      return whenReady(_ ->
+          context.call("the disk nodes", context.checkpoints()::pin, _ -> whenReady(this::take)));
     }
     if (!attempt.logs.haveEnds()) {
       return work(attempt, "the ends of the logs", attempt.logs::findEnds);
@@ -176,6 +160,17 @@ final class CheckpointCopy {
     return complete(attempt);
   }
 
+  private Outcome<Task, Change> whenReady(Function<LeaderTime, Outcome<Task, Change>> then) {
+    return doubt()
+        .orElseGet(() -> {
+          LeaderTime cut =
+              context.cutThrough(Checkpoint.writers(context.state(), job.databases(context)));
+          return cut == null
+              ? new Outcome.Wait<>(Context.CUTS, "the owners to learn the leader's time")
+              : then.apply(cut);
+        });
+  }
+
   private Optional<Outcome<Task, Change>> doubt() {
     return Checkpoint.regionInDoubt(context.state(), job.databases(context))
         .map(region ->
@@ -185,43 +180,18 @@ final class CheckpointCopy {
                     .formatted(context.catalog().table(region.tableId()).schema().name())));
   }
 
-  private Outcome<Task, Change> pause() {
-    ClusterState state = context.state();
-    var pause =
-        new LogPause(
-            context.environment(), state, Checkpoint.writers(state, job.databases(context)));
-    return context.call(
-        "the owners to pause",
-        _ -> pause.begin(PAUSE_LIMIT.after(failedPauses + 1)),
-        _ -> take(pause));
-  }
-
-  /** A checkpoint whose pause has failed may hold only the second of two writes (S26). */
-  private Outcome<Task, Change> judge(Attempt attempt, LogPause.Ended pause) {
-    if (!pause.covers(attempt.checkpoint.stamp(), attempt.writers)) {
-      failedPauses++;
-      present = null;
-      return context.waitForNodes("all owners to answer promptly");
-    }
-    attempt.pause = null;
+  private Outcome<Task, Change> take(LeaderTime cut) {
+    var checkpoint =
+        new Checkpoint(
+            context.state(),
+            ledger,
+            cut,
+            context.wallNanos(),
+            context.expiryTime(),
+            job.databases(context));
+    present = new Attempt(context, job, checkpoint);
     attempts++;
-    failedPauses = 0;
-    return advance();
-  }
-
-  private Outcome<Task, Change> take(LogPause pause) {
-    return doubt()
-        .orElseGet(() -> {
-          var checkpoint =
-              new Checkpoint(
-                  context.state(),
-                  ledger,
-                  context.wallNanos(),
-                  context.expiryTime(),
-                  job.databases(context));
-          present = new Attempt(context, job, checkpoint, pause);
-          return context.next(new Copy(job), new Change.CheckpointTaken(pause.id()));
-        });
+    return context.next(new Copy(job), new Change.CheckpointTaken());
   }
 
   /** Any failure shows in the procedure, and the step then runs again. */

@@ -26,6 +26,7 @@ import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Result;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.LeaderTime;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a step may read, and the outcomes that it can return. */
 public final class Context {
+  /** Signalled when {@link #cutThrough} may have a time that it had not. */
+  public static final Object CUTS = "cuts";
+
   private final ClusterState state;
   private final Liveness liveness;
   private final Fitness fitness;
@@ -62,6 +66,7 @@ public final class Context {
   private final Ledger<Task> ledger;
   private RegionSizes sizes = RegionSizes.UNKNOWN;
   private LongSupplier archivedMillis = () -> 0;
+  private Function<Collection<Long>, @Nullable LeaderTime> sharedTime = _ -> null;
 
   public Context(
       ClusterState state,
@@ -108,6 +113,15 @@ public final class Context {
 
   public void takeArchivedTimeFrom(LongSupplier keeper) {
     archivedMillis = keeper;
+  }
+
+  /** The present time, if a checkpoint can cut the logs of these leases at it (S26). */
+  @Nullable LeaderTime cutThrough(Collection<Long> leases) {
+    return sharedTime.apply(leases);
+  }
+
+  public void takeCutsFrom(Function<Collection<Long>, @Nullable LeaderTime> source) {
+    sharedTime = source;
   }
 
   Collection<Procedure<Task>> unfinished() {

@@ -152,13 +152,7 @@ public sealed interface Restore extends Task {
       Archived.Point point = job().point();
       return point == null
           ? ""
-          : " (history %s, at %s%s)"
-              .formatted(
-                  point.history(),
-                  Instant.ofEpochMilli(point.millis()),
-                  point.isExact()
-                      ? ""
-                      : ", and perhaps some later writes without those before them");
+          : " (history %s, at %s)".formatted(point.history(), Instant.ofEpochMilli(point.millis()));
     }
 
     @Override

@@ -145,12 +145,9 @@ public sealed interface Change {
   record CorrectionCounted(long tableId, @Since(value = 6, hint = true) long passedOverAt)
       implements Change {}
 
-  /**
-   * Changes only the index, which becomes the stamp of a checkpoint (S26). The id is that of the
-   * owners' pause for it, or 0.
-   */
+  /** Changes only the index, which becomes the stamp of a checkpoint (S26). */
   @Since(6)
-  record CheckpointTaken(long pause) implements Change {}
+  record CheckpointTaken() implements Change {}
 
   @Since(6)
   record ArchiveSet(ArchiveState archive) implements Change {}

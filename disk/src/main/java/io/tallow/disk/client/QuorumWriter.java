@@ -54,7 +54,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
    */
   private static final int MOST_ROLLS_WITHOUT_PROGRESS = 1;
 
-  private record Append(long entry, long since, CompletableFuture<Long> result) {}
+  private record Append(long entry, long since, long dueAt, CompletableFuture<Long> result) {}
 
   private record Round(long number, long since, CompletableFuture<Done> result) {}
 
@@ -68,6 +68,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
   private final ReplicaPressures pressures;
   private final CompletableFuture<Done> ended = new CompletableFuture<>();
   private final Queue<Append> appends = new ArrayDeque<>();
+  private final HeldAppends held;
   private final Queue<Round> rounds = new ArrayDeque<>();
   private final UsualDelay roundDelay = waitOfAtLeast(Duration.ofMillis(3));
 
@@ -100,6 +101,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
             this,
             () -> acknowledgedEnd,
             (segment, disk) -> new ReplicaStream(loop, network, this, backlog, segment, disk));
+    this.held = new HeldAppends(loop);
     this.spare = new RestingReplica(loop, backlog, segments.streams());
     this.pressures = new ReplicaPressures(network, lease, segments);
   }
@@ -130,11 +132,12 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
   }
 
   @Override
-  public CompletableFuture<Long> append(List<LogRecord> records) {
+  public CompletableFuture<Long> append(List<LogRecord> records, long holdNanos) {
     if (ended.isDone()) {
       return CompletableFuture.failedFuture(endedError());
     }
-    Append append = new Append(backlog.endEntry(), loop.nanoTime(), new CompletableFuture<>());
+    long now = loop.nanoTime();
+    Append append = new Append(backlog.endEntry(), now, now + holdNanos, new CompletableFuture<>());
     appends.add(append);
     idleChecks = 0;
     for (LogRecord record : records) {
@@ -253,8 +256,9 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
     }
     while (!appends.isEmpty() && appends.element().entry() < acknowledgedEnd) {
       Append append = appends.remove();
-      append.result().complete(append.entry());
+      held.add(append.result(), append.entry(), append.dueAt());
     }
+    held.release();
     while (!rounds.isEmpty() && rounds.element().number() <= confirmedRound) {
       rounds.remove().result().complete(Done.DONE);
     }
@@ -333,8 +337,10 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
       backlog.replace(acknowledgedEnd, EntryFormat.encode(lease, acknowledgedEnd, List.of()));
     }
     while (!appends.isEmpty() && appends.element().entry() < entry) {
-      appends.remove().result().complete(WITHDRAWN);
+      Append append = appends.remove();
+      held.add(append.result(), WITHDRAWN, append.since());
     }
+    held.release();
   }
 
   @Override
@@ -371,6 +377,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
   public void close() {
     segments.close();
     ended.complete(Done.DONE);
+    held.failAll(endedError());
     while (!appends.isEmpty()) {
       appends.remove().result().completeExceptionally(endedError());
     }

@@ -1,6 +1,7 @@
 package io.tallow.gateway.routing;
 
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.runtime.ClockRates;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -10,9 +11,6 @@ import java.util.Map;
  * passes no later than the gateway's. The clocks need not agree, only run at about the same rate.
  */
 final class OwnerClocks {
-  /** Twice the most by which NTP slews a clock. */
-  private static final int NANOS_PER_NANO_OF_DRIFT = 1000;
-
   /** What any time translates to without a reading. The owner's refusal then brings one. */
   static final long PAST = Long.MIN_VALUE;
 
@@ -40,7 +38,7 @@ final class OwnerClocks {
 
     long translate(long nanoTime) {
       long span = nanoTime - arrivedAt;
-      return theirs == PAST ? PAST : theirs + span - span / NANOS_PER_NANO_OF_DRIFT;
+      return theirs == PAST ? PAST : theirs + span - ClockRates.driftIn(span);
     }
   }
 

@@ -193,8 +193,8 @@ public final class Router {
     if (isOn(feature)) {
       return CompletableFuture.completedFuture(null);
     }
-    // Every cluster has this version. Unlike 0, a new one refuses it for now, until it knows its
-    // own.
+    // A raise to the oldest version changes nothing, and is answered with the present one. A raise
+    // to 0 would be too, but by a new cluster even before it has chosen its version.
     return ask(new AdminRequest.RaiseVersion(VersionRange.OF_THIS_BUILD.oldest()), PATIENCE)
         .thenAccept(report -> {
           if (!feature.isOn(report.version())) {

@@ -12,6 +12,7 @@ import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.batch.RowRules;
 import io.tallow.model.draft.LostColumns;
 import io.tallow.wire.ChangeId;
+import io.tallow.wire.LeaderTime;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
@@ -36,7 +37,11 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
   /** The first byte of a payload that has a stamp, and then what it would hold without one. */
   private static final byte STAMPED = (byte) (HAS_HEADER | 2);
 
+  /** The same for a payload whose stamp is followed by a time of the leader's. */
+  private static final byte TIMED = (byte) (HAS_HEADER | 3);
+
   private static final int STAMP_BYTES = 1 + Long.BYTES;
+  private static final int TIMED_BYTES = STAMP_BYTES + 2 * Long.BYTES;
   private static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
 
   /** Live batches are mostly smaller. They come too seldom to find the compressor in the caches. */
@@ -44,7 +49,7 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
 
   private static final int ZSTD_LEVEL = 1;
 
-  /** What the body is. The codes are stored, so they never change. 2 marks a stamp. */
+  /** What the body is. The codes are stored, so they never change. 2 and 3 mark a stamp. */
   public enum Kind {
     /** A row batch. */
     ROWS(1);
@@ -94,11 +99,24 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
 
   /** Returns the stamp of the owner that logged a payload, as it was then, or 0 (S25). */
   public static long stampOf(byte[] payload) {
-    return payload[0] == STAMPED ? ByteBuffer.wrap(payload).getLong(1) : 0;
+    return startOf(payload) > 0 ? ByteBuffer.wrap(payload).getLong(1) : 0;
+  }
+
+  /** Returns null if no leader had shared its time with the payload's owner (S26). */
+  public static @Nullable LeaderTime timeOf(byte[] payload) {
+    if (payload[0] != TIMED) {
+      return null;
+    }
+    ByteBuffer time = ByteBuffer.wrap(payload).position(STAMP_BYTES);
+    return new LeaderTime(time.getLong(), time.getLong());
   }
 
   private static int startOf(byte[] payload) {
-    return payload[0] == STAMPED ? STAMP_BYTES : 0;
+    return switch (payload[0]) {
+      case STAMPED -> STAMP_BYTES;
+      case TIMED -> TIMED_BYTES;
+      default -> 0;
+    };
   }
 
   private static byte[] bodyOf(byte[] payload) {
@@ -132,17 +150,19 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
    * @param stamp 0 for none. Only builds of cluster version 6 can read any other.
    * @param mayCompress whether to compress a large body, if that makes it shorter
    */
-  public byte[] toPayload(long stamp, boolean mayCompress) {
+  public byte[] toPayload(long stamp, @Nullable LeaderTime time, boolean mayCompress) {
     byte[] frame =
         mayCompress && id != null && body.length >= LEAST_BYTES_TO_COMPRESS
             ? Zstd.compress(body, ZSTD_LEVEL)
             : body;
     boolean isCompressed = frame.length < body.length;
     byte[] stored = isCompressed ? frame : body;
+    int start = time != null ? TIMED_BYTES : stamp != 0 ? STAMP_BYTES : 0;
     ByteBuffer payload =
-        ByteBuffer.allocate(
-            (stamp == 0 ? 0 : STAMP_BYTES) + (id == null ? 0 : HEADER_BYTES) + stored.length);
-    if (stamp != 0) {
+        ByteBuffer.allocate(start + (id == null ? 0 : HEADER_BYTES) + stored.length);
+    if (time != null) {
+      payload.put(TIMED).putLong(stamp).putLong(time.clock()).putLong(time.nanos());
+    } else if (stamp != 0) {
       payload.put(STAMPED).putLong(stamp);
     }
     if (id != null) {

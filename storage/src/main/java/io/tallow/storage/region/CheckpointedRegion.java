@@ -12,6 +12,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Archived;
 import io.tallow.wire.Done;
+import io.tallow.wire.LeaderTime;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionCheckpoint;
 import io.tallow.wire.RegionRequest;
@@ -203,7 +204,16 @@ public final class CheckpointedRegion implements RegionObjects {
     }
     long stamp = Change.stampOf(payload);
     origin.met(stamp);
-    return stamp < source.stamp();
+    return stamp < source.stamp() && precedesCut(Change.timeOf(payload));
+  }
+
+  /**
+   * A record without a time on the cut's clock was logged before its owner heard of that clock,
+   * unless its stamp rules it out.
+   */
+  private boolean precedesCut(@Nullable LeaderTime time) {
+    LeaderTime cut = source.cut();
+    return time == null || time.clock() != cut.clock() || time.nanos() < cut.nanos();
   }
 
   /** Its rows count among the node's, which refuses writes at a limit. */

@@ -10,13 +10,14 @@ import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.upkeep.Briefer;
 import io.tallow.storage.upkeep.Housekeeper;
+import io.tallow.wire.LeaderTime;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Makes changes to a lease's regions durable, and then applies them in the order of the log. */
@@ -26,7 +27,8 @@ public final class ChangeLog {
 
   private final LogWriter log;
   private final Stamp stamp;
-  private final CheckpointPauses pauses;
+  private final Loop loop;
+  private final LeaderClock clock;
   private final Regions regions;
   private final Housekeeper housekeeper;
   private final Briefer briefer;
@@ -34,21 +36,18 @@ public final class ChangeLog {
   public ChangeLog(
       LogWriter log,
       Stamp stamp,
-      CheckpointPauses pauses,
+      Loop loop,
+      LeaderClock clock,
       Regions regions,
       Housekeeper housekeeper,
       Briefer briefer) {
     this.log = log;
     this.stamp = stamp;
-    this.pauses = pauses;
+    this.loop = loop;
+    this.clock = clock;
     this.regions = regions;
     this.housekeeper = housekeeper;
     this.briefer = briefer;
-  }
-
-  /** What a new write should wait for, if anything. */
-  @Nullable CompletableFuture<?> pause() {
-    return pauses.present();
   }
 
   boolean lacksRoom() {
@@ -63,17 +62,18 @@ public final class ChangeLog {
   public CompletableFuture<Outcome> append(List<Item> items) {
     List<LogRecord> records = new ArrayList<>(items.size());
     long index = stamp.index();
-    pauses.noteLogged(index);
+    LeaderClock.Mark mark = clock.mark(loop.nanoTime());
+    LeaderTime time = mark == null ? null : mark.time();
     for (Item item : items) {
       RegionSpec spec = item.region().spec();
       // Compressing costs more than it saves on one copy.
-      byte[] payload = item.change().toPayload(index, log.isReplicated());
+      byte[] payload = item.change().toPayload(index, time, log.isReplicated());
       records.add(new LogRecord(spec.regionId(), spec.epoch(), payload));
     }
     for (Item item : items) {
       item.region().writeBegan(item.change());
     }
-    return log.append(records)
+    return log.append(records, mark == null ? 0 : mark.holdNanos())
         .handle((entry, failure) -> {
           if (failure != null) {
             return giveUpLease(failure);

@@ -224,7 +224,7 @@ public final class Writes {
      * A pause need not hold a write that arrived before it, so pauses in a row cannot starve one.
      */
     private boolean startsToAwaitPauses() {
-      CompletableFuture<?> all = hasPassedPauses ? null : log.pause();
+      CompletableFuture<?> all = null;
       for (int i = 0; i < outcomes.length && !hasPassedPauses; i++) {
         Region region = regions.serving(batches.get(i).target());
         CompletableFuture<?> pause = region == null ? null : region.snapshots().pause();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.wire.ChangeId;
+import io.tallow.wire.LeaderTime;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ class ChangeTest {
   void aPayloadKeepsTheKindTheIdAndTheBody() {
     Change change = new Change(Change.Kind.ROWS, new ChangeId(-7, 42), -5, ROWS);
 
-    assertThat(Change.fromPayload(change.toPayload(0, false)))
+    assertThat(Change.fromPayload(change.toPayload(0, null, false)))
         .usingRecursiveComparison()
         .isEqualTo(change);
   }
@@ -25,7 +26,7 @@ class ChangeTest {
   void rowsWithoutAnIdAreLoggedAsEarlierReleasesLoggedThem() {
     Change change = new Change(Change.Kind.ROWS, null, 0, ROWS);
 
-    assertThat(change.toPayload(0, false)).isEqualTo(ROWS);
+    assertThat(change.toPayload(0, null, false)).isEqualTo(ROWS);
     assertThat(Change.fromPayload(ROWS)).usingRecursiveComparison().isEqualTo(change);
   }
 
@@ -34,21 +35,23 @@ class ChangeTest {
     byte[] body = new byte[100_000];
     body[0] = ROWS[0];
     Change change = new Change(Change.Kind.ROWS, new ChangeId(-7, 42), -5, body);
-    byte[] payload = change.toPayload(0, true);
+    byte[] payload = change.toPayload(0, null, true);
 
     assertThat(payload).hasSizeLessThan(1000);
-    assertThat(Change.plainBytes(payload)).isEqualTo(change.toPayload(0, false).length);
-    assertThat(Change.fromPayload(payload).toPayload(0, false))
-        .isEqualTo(change.toPayload(0, false));
-    assertThat(new Change(Change.Kind.ROWS, null, 0, body).toPayload(0, true)).isEqualTo(body);
+    assertThat(Change.plainBytes(payload)).isEqualTo(change.toPayload(0, null, false).length);
+    assertThat(Change.fromPayload(payload).toPayload(0, null, false))
+        .isEqualTo(change.toPayload(0, null, false));
+    assertThat(new Change(Change.Kind.ROWS, null, 0, body).toPayload(0, null, true))
+        .isEqualTo(body);
 
     new Random(1).nextBytes(body);
-    assertThat(change.toPayload(0, true)).isEqualTo(change.toPayload(0, false));
+    assertThat(change.toPayload(0, null, true)).isEqualTo(change.toPayload(0, null, false));
   }
 
   @Test
   void anUnknownKindIsRefused() {
-    byte[] payload = new Change(Change.Kind.ROWS, new ChangeId(1, 2), 3, ROWS).toPayload(0, false);
+    byte[] payload =
+        new Change(Change.Kind.ROWS, new ChangeId(1, 2), 3, ROWS).toPayload(0, null, false);
     payload[0] = (byte) 0xff;
 
     assertThatThrownBy(() -> Change.fromPayload(payload))
@@ -64,11 +67,16 @@ class ChangeTest {
             new Change(Change.Kind.ROWS, null, 0, ROWS),
             new Change(Change.Kind.ROWS, new ChangeId(1, 2), 3, ROWS),
             new Change(Change.Kind.ROWS, new ChangeId(1, 2), 3, large))) {
-      byte[] payload = change.toPayload(77, true);
+      byte[] payload = change.toPayload(77, null, true);
+      byte[] timed = change.toPayload(77, new LeaderTime(70, -5), true);
 
+      assertThat(Change.timeOf(payload)).isNull();
+      assertThat(Change.timeOf(timed)).isEqualTo(new LeaderTime(70, -5));
+      assertThat(Change.stampOf(timed)).isEqualTo(77);
+      assertThat(Change.fromPayload(timed)).usingRecursiveComparison().isEqualTo(change);
       assertThat(Change.stampOf(payload)).isEqualTo(77);
-      assertThat(Change.stampOf(change.toPayload(0, true))).isZero();
-      assertThat(Change.plainBytes(payload)).isEqualTo(change.toPayload(77, false).length);
+      assertThat(Change.stampOf(change.toPayload(0, null, true))).isZero();
+      assertThat(Change.plainBytes(payload)).isEqualTo(change.toPayload(77, null, false).length);
       assertThat(Change.fromPayload(payload)).usingRecursiveComparison().isEqualTo(change);
     }
   }

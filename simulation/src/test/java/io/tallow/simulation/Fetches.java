@@ -57,18 +57,24 @@ final class Fetches {
     return count;
   }
 
-  /** An owner names its own objects after its epoch. */
-  private boolean isFetch(long regionId, ObjectName name) {
-    Region region = committed.get().regions().find(regionId);
-    return region != null && region.lease() != Tenure.NO_OWNER && name.epoch() < region.epoch();
+  /**
+   * An owner names its own objects after its epoch. So does a former one that is still flushing.
+   */
+  private boolean isFetch(String node, long regionId, ObjectName name) {
+    ClusterState state = committed.get();
+    Region region = state.regions().find(regionId);
+    return region != null
+        && region.lease() != Tenure.NO_OWNER
+        && state.leases().get(region.lease()).node().name().equals(node)
+        && name.epoch() < region.epoch();
   }
 
-  ObjectStore around(ObjectStore real, Loop loop) {
+  ObjectStore around(ObjectStore real, String node, Loop loop) {
     return new ObjectStore() {
       @Override
       public CompletableFuture<Done> put(
           Placement placement, long regionId, ObjectName name, byte[] bytes) {
-        if (pause == null || !isFetch(regionId, name)) {
+        if (pause == null || !isFetch(node, regionId, name)) {
           return real.put(placement, regionId, name, bytes);
         }
         count++;

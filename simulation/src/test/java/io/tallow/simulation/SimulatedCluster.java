@@ -524,7 +524,8 @@ final class SimulatedCluster {
                     mostRegions),
                 client,
                 StampChecks.watching(log, (record, index) -> logWatcher.accept(record, index)),
-                fetches.around(new ReplicatedObjects(loop, network, log, client), loop),
+                fetches.around(
+                    new ReplicatedObjects(loop, network, log, client), identity.name(), loop),
                 own == null
                     ? engines.apply(
                         new ColumnarEngine(loop.workers(), 2, engineMemory, loop::nanoTime))

@@ -55,7 +55,7 @@ final class PoisonQueryGuard {
    * @param cameLate whether the node was already silent when the scan was sent
    * @param dead turns false if only the connection broke
    */
-  private record Death(String node, long at, boolean cameLate, CompletableFuture<Boolean> dead) {}
+  private record Death(NodeIdentity node, long at, boolean cameLate, CompletableFuture<Boolean> dead) {}
 
   private final Router router;
   private final Consumer<RefuseQuery> convict;
@@ -104,7 +104,7 @@ final class PoisonQueryGuard {
     }
     boolean cameLate =
         sentAt - unansweredSince.getOrDefault(node.bootId(), sentAt) > TOGETHER_NANOS;
-    var death = new Death(node.name(), router.loop().nanoTime(), cameLate, isDead(node, PINGS));
+    var death = new Death(node, router.loop().nanoTime(), cameLate, isDead(node, PINGS));
     suspects.putLast(hash, death);
     if (death.at() >= nextListingAt) {
       nextListingAt = death.at() + SLOW_LISTING.toNanos();
@@ -120,6 +120,7 @@ final class PoisonQueryGuard {
           "the query was running on " + node.name() + " when it died, as on others before",
           death.dead());
     } else if (first != null
+        && !first.node().equals(node)
         && death.at() - first.at() <= SUSPECT_NANOS
         && first.dead().getNow(true)
         && !(first.cameLate() && cameLate)
@@ -128,7 +129,7 @@ final class PoisonQueryGuard {
           statement,
           node,
           "the query was running on %s and then on %s when they died"
-              .formatted(first.node(), node.name()),
+              .formatted(first.node().name(), node.name()),
           first.dead().thenCombine(death.dead(), Boolean::logicalAnd));
     }
   }

@@ -192,6 +192,22 @@ class StatementsTest {
     assertThat(scans).as("other queries still run").hasSize(3);
   }
 
+  /** The stand-in comes back as the same process, like one whose connections break in turn. */
+  @Test
+  void twoLossesAtOneProcessAreOneDeath() {
+    var query = run(QUERY, Duration.ZERO);
+    world.runFor(MOMENT);
+    cluster.ownerMachine.kill();
+    world.runFor(MOMENT);
+    answerScans(cluster.ownerMachine, _ -> new CompletableFuture<>());
+    world.runFor(MOMENT);
+    assertThat(scans).hasSize(2);
+    cluster.ownerMachine.kill();
+    world.runFor(MOMENT);
+
+    assertThat(query).isNotDone();
+  }
+
   @Test
   void aBanLapsesAndOneMoreDeathBringsALongerOne() {
     killTheOwnerAndFailOver();

@@ -27,17 +27,81 @@ Thinking through the faults gave these rules. `AlertsTest` has a case for each.
 | A gateway's clock is ahead | Its window is empty | Runs use the cluster's time |
 | Both evaluators restart | `FOR` begins again | Pending alarms are in the history too |
 | Alertmanager is away while an alarm comes and goes | Nobody hears of it | It is raised before it is resolved |
-| A cut-off gateway repeats an alarm that the other has resolved, and then dies | The alarm stays for a day | A new evaluator resolves the last hour's resolved alarms once more |
-| A gateway misses `OR REPLACE`, and finds the new definition's alarms in the history | It resolves them every minute | It confirms its catalog first |
+| A cut-off gateway repeats an alarm that the other has resolved, and then dies | The alarm stays for a day | A new evaluator resolves the last hour's resolved alarms once more. [Orphans](#alarms-that-never-resolved) have replaced this. |
+| A gateway misses `OR REPLACE`, and finds the new definition's alarms in the history | It resolves them every minute | It confirms its catalog first. [A second opinion](#outdated-resolutions) has replaced this. |
 
 The first version had neither of the last two rules. It also gave alerts their own line at the door, and with it a second share of `max_concurrent_queries`; the lines now take turns within one quota.
-
-One gap is left. Alertmanager lets the latest arrival win, so a resolution that is delayed can end the other gateway's newer alarm until its next repeat. Labelling alarms with their gateway would close the gap, but each alarm would then be shown twice.
 
 A tester found three more faults in the first version. Full disks refused writes and still answered queries, so every window ran empty; a run that would end an alarm now proves first that it can write. The key that is inferred without `KEY` left out tags that are not text, and so merged turbines. The third was the missed definition above.
 A site that has handed over has the same empty windows, so its catalog lists no evaluators.
 
 Seven planted faults were each caught by `AlertsTest`. An eighth, a gateway that trusts its own clock, survived: the test took a resolution that was dated in the future for a firing alarm, and was corrected. Of 20 random seeds, 10 catch an evaluator that ignores the history, and only one catches a failed run that resolves.
+
+## Alarms that never resolved
+
+Two of 110 seeds ended with an alarm that had no row. We guessed that it was sent before the history had it. That was wrong for both: the history had `firing`, and lost it.
+One gateway had raised the alarm. The other met the row a second later, under a new definition with a `FOR`, or after a restart. It wrote `pending` and later `cleared`, the first gateway died, and the latest row said that nothing had ever fired.
+
+The guess was a second bug all the same, and a scripted test showed two more: a cut-off gateway that repeats an alarm and is then lost for good, and an alert that is dropped while nobody runs it. All four infer what fires at Alertmanager from something else.
+
+| Option | Outcome |
+|---|---|
+| Let only `resolved` close `firing` in the history | Not built. It mends the two seeds, and none of the other three. |
+| Record each alarm before it is sent | Not built. Full disks would hide alarms. |
+| Give an alarm a short life until it is recorded | Not built. A blackout would resolve it. |
+| Resolve all of the last day's alarms again and again | Not built. It misses unrecorded alarms, and each repeat can overtake a new alarm. |
+| Read the list from Alertmanager | Chosen. An alarm of this cluster that nobody has repeated for 25 s is an *orphan*, and goes to its evaluators. It mends all four. |
+
+Without the 25 s, one gateway resolves every half minute what a cut-off one raises again. Without the cluster's id in `generatorURL`, two sites with the same names resolve each other's alarms. A test catches each.
+Every gateway reads the whole list, and rests a hundred times as long as that took, within 30 s to 5 minutes. That was not tried with hundreds of gateways.
+
+## Regions that alone refuse writes
+
+The write to the history proves only that the history's region has room. With one owner's memory full and its flushes held, its farms' alarms resolved when the window was empty.
+
+| Option | Outcome |
+|---|---|
+| An empty write to each region of the table | Not built. It dirties the regions, and tells only of the present. Refusals that end just before the window is empty would pass. |
+| Ask all gateways which writes have failed | Not built. A dead gateway cannot say, and one 503 would hold every alarm of a busy tenant. |
+| The region records its refusals, and each scan's reply tells of them | Chosen. It needs no call, and the gateway remembers through a failover. |
+
+Only refusals that last 2 s with no write between count, so that backpressure holds no alarm. The write to the history stays, for quotas and for full disks that stop a collector at another table.
+A write that never reaches the region is still unknown to it. That looks like a silent collector, for which the manual has its own alert.
+The first test cut an owner from the disks with room. The leader failed it over within 3 s, so that fault needs no rule.
+
+## Outdated resolutions
+
+Three kinds of resolution were wrong before they left: by a definition that had been replaced, for a pause that had ended, and from a slow run that the other gateway's later run had passed.
+
+| Option | Outcome |
+|---|---|
+| Confirm the catalog before each resolution | Not built alone. Nothing would resolve without the coordinators, and it misses the slow run. |
+| Have `OR REPLACE` change the history table's version, so that regions refuse the old gateway | Not built. The statement would wait for a table that users may drop, and it misses the slow run too. |
+| Ask the other gateways of the line, and the coordinators only if one is silent or has another definition | Chosen. Only those gateways can have raised the alarm. |
+
+The price is that resolutions wait, and the alert shows as failing, while the coordinators and a gateway of the line are away together. The asker cannot tell that from being cut off from both, while they run a new definition.
+The checks used to come before the run's new alarms were raised. They now come after, so a slow history delays no alarm.
+
+## Delayed resolutions have no fix
+
+Take a resolution that is true when it leaves, and that the network holds while the row returns and the alarm is raised again. Its sender cannot take it back, and may be dead. So only its content could make it harmless.
+Alertmanager's API has no condition or version, and orders requests by arrival. We sent these to version 0.25.0, each over an alarm that had begun 10 s before and ended a day ahead:
+
+| The resolution's end | The alarm |
+|---|---|
+| Before the alarm's start | Ends |
+| After its start, and in the past | Ends |
+| 2 s ahead | Keeps its end a day ahead, so this is no resolution |
+
+Whatever ends an alarm when it is on time therefore ends it when it is late. Three ways around remain, and each breaks more:
+
+- Send no resolutions, and let alarms expire. A blackout then resolves them all.
+- Raise no alarm while a resolution may be on its way. That hides it for minutes.
+- Give each gateway or each episode its own labels. Gateways cannot agree on an episode without a lock, so alarms would show twice, and a silence would not cover the next episode.
+
+What can be done is to undo it quickly. For two minutes after any gateway of the line sets out to resolve one of an alert's alarms, the newly raised ones are repeated each second. The gap fell from up to 20 s to up to 1 s. Older alarms keep the slow repeat.
+
+Ten planted faults in these four mechanisms were each caught by `AlertsTest`. Two survived at first, since another rule covered for them, and the tests were sharpened.
 
 ## Cost and delay
 

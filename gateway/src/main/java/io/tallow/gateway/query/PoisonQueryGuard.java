@@ -55,7 +55,8 @@ final class PoisonQueryGuard {
    * @param cameLate whether the node was already silent when the scan was sent
    * @param dead turns false if only the connection broke
    */
-  private record Death(NodeIdentity node, long at, boolean cameLate, CompletableFuture<Boolean> dead) {}
+  private record Death(
+      NodeIdentity node, long at, boolean cameLate, CompletableFuture<Boolean> dead) {}
 
   private final Router router;
   private final Consumer<RefuseQuery> convict;

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +89,7 @@ final class Peer implements Destination {
 
   private int samplesOwed;
   private int silentTicks;
+  private int searches;
   private int relayedTicks;
 
   /** {@code mayBeOwnLink} says whether so many peers need detours that its own link may be full. */
@@ -195,8 +196,11 @@ final class Peer implements Destination {
     }
   }
 
-  /** Looks after the path, and says whether that took any messages. */
-  boolean tend(long now, Supplier<List<Address>> relays) {
+  /**
+   * Looks after the path, and says whether that took any messages. {@code relays} takes the number
+   * of earlier searches in this silence.
+   */
+  boolean tend(long now, IntFunction<List<Address>> relays) {
     longestPing -= longestPing / TICKS_TO_FORGET;
     if (witness != null && now - witnessedAt > LATELY_NANOS) {
       witness = null;
@@ -221,6 +225,7 @@ final class Peer implements Destination {
     }
     if (silentTicks++ == 0) {
       silentSince = now;
+      searches = 0;
     }
     if (silentTicks > EAGER_SEARCHES && silentTicks % EAGER_SEARCHES != 0) {
       return false;
@@ -231,7 +236,7 @@ final class Peer implements Destination {
       if (relay != null) {
         ping(null);
       }
-      Stream.concat(Stream.ofNullable(witness), relays.get().stream())
+      Stream.concat(Stream.ofNullable(witness), relays.apply(searches++).stream())
           .distinct()
           .filter(other -> !other.equals(address))
           .forEach(this::ping);

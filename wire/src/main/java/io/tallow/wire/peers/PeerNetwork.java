@@ -33,7 +33,6 @@ public final class PeerNetwork implements Network {
   private static final int MOST_EXAMINED = 32;
   private static final int FEW_IN_TROUBLE = 16;
   private static final int MOST_DETOURS_FOR_ORDERS = 16;
-  private static final int RANDOM_RELAYS = 2;
   private static final long STRANDED_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The voters, and the nodes of its own host. */
@@ -58,7 +57,7 @@ public final class PeerNetwork implements Network {
   private List<Address> suggestedRelays = List.of();
   private volatile @Nullable Address leader;
   private @Nullable Address provenRelay;
-  private @Nullable List<Address> possibleRelays;
+  private @Nullable RelayRing possibleRelays;
   private volatile long nextProbeDue;
   private volatile boolean hasDeputy;
   private boolean shortOfCores;
@@ -215,7 +214,7 @@ public final class PeerNetwork implements Network {
     for (int i = 0; i < peers.size(); i++) {
       Peer peer = peers.get(i);
       peer.punctuality.tick();
-      if (allowance > 0 && peer.tend(now, () -> chooseRelays(peer))) {
+      if (allowance > 0 && peer.tend(now, search -> chooseRelays(peer, search))) {
         allowance--;
       }
       if (peer.hasMissedPing() && silentPeers.size() < MOST_COMPLAINTS) {
@@ -289,22 +288,18 @@ public final class PeerNetwork implements Network {
     return List.copyOf(found);
   }
 
-  /** A relay that serves already, a few at random, and the leader, which reaches most nodes. */
-  private List<Address> chooseRelays(Peer silent) {
+  /** A relay that serves already, the next in the ring, and the leader, which reaches most. */
+  private List<Address> chooseRelays(Peer silent, int search) {
     if (possibleRelays == null) {
       possibleRelays =
-          peers.stream()
-              .filter(peer -> peer.couldRelay(lastTick))
-              .map(peer -> peer.address)
-              .toList();
+          new RelayRing(
+              peers.stream().filter(peer -> peer.couldRelay(lastTick)).map(peer -> peer.address));
     }
     Set<Address> chosen = new LinkedHashSet<>();
     if (provenRelay != null) {
       chosen.add(provenRelay);
     }
-    for (int i = 0; i < RANDOM_RELAYS && !possibleRelays.isEmpty(); i++) {
-      chosen.add(possibleRelays.get(loop.random().nextInt(possibleRelays.size())));
-    }
+    chosen.addAll(possibleRelays.toward(silent.address, search));
     Address prober = leader;
     if (prober != null && isLeadersTurn(silent, chosen.isEmpty())) {
       chosen.add(prober);

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PeerNetworkTest {
@@ -171,6 +172,50 @@ class PeerNetworkTest {
     assertThat(answered).filteredOn(PeerRequest.Ping.class::isInstance).hasSizeLessThan(50);
   }
 
+  /** Each relay costs the late peer a handshake, and a thousand of those would keep it late. */
+  @Test
+  void manyCallersSeekALatePeerThroughTheSameFewRelays() {
+    List<Machine> bystanders = machines("bystander", 300);
+    bystanders.forEach(this::start);
+    List<PeerNetwork> callers = machines("gateway", 20).stream().map(this::start).toList();
+    Set<Address> relays = new HashSet<>();
+    world.links().tapWith((_, to, request) -> {
+      if (request instanceof PeerRequest.Relay) {
+        relays.add(to);
+      }
+    });
+
+    target.pause();
+    for (int second = 0; second < 30; second++) {
+      for (PeerNetwork each : callers) {
+        bystanders.forEach(to -> each.call(to.address(), new PeerRequest.Ping(), LIMIT));
+        each.call(target.address(), new PeerRequest.Ping(), LIMIT);
+      }
+      world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(relays).hasSizeBetween(16, 32);
+  }
+
+  @Test
+  void theSearchGoesOnToTheOnlyRelayThatReachesThePeer() {
+    List<Machine> bystanders = machines("bystander", 10);
+    for (Machine each : bystanders) {
+      start(each);
+      world.await(network.call(each.address(), new PeerRequest.Ping(), LIMIT));
+    }
+    bystanders.stream()
+        .skip(1)
+        .forEach(each -> world.links().cutBothWays(each.address(), target.address()));
+    world.links().cutBothWays(leader.address(), target.address());
+    world.links().cutBothWays(caller.address(), target.address());
+
+    var call = repeatable();
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(call).isCompletedWithValue(Done.DONE);
+  }
+
   @Test
   void aNodeThatIsShortOfCoresDoesNotExamineItsPeers() {
     writeTime = Duration.ofMillis(80);
@@ -276,6 +321,10 @@ class PeerNetworkTest {
         .start();
 
     return connected;
+  }
+
+  private List<Machine> machines(String kind, int count) {
+    return IntStream.range(0, count).mapToObj(i -> world.machine(kind + i)).toList();
   }
 
   private int[] countPings() {

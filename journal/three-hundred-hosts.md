@@ -89,3 +89,8 @@ Five of the 22 false failovers were of such nodes, in the end. The other 17 were
 3. **A rack's regions had new owners within a second,** and 33 of 35 tenants saw them within two. The log does not name the new owners, so how evenly they spread is not known. A blackout took two minutes, most of it on some twenty hosts.
 
 A run on 1,000 hosts should wait until a late host is no longer buried, since three times as many nodes would then connect to it.
+
+## The second run's question
+
+Callers now seek a silent peer through the same few relays, and being behind excuses a node for 10 s at most. Does a late host now recover, so that 300 hosts come through all four faults with no request given up?
+Only hosts with a core of their own and hundreds of peers can show it. The machines and the load are the same, and each host now records how it uses its time.

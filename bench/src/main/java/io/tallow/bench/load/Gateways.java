@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All of a cluster's gateways, used as a client would: it retries, and avoids silent ones. */
 public final class Gateways implements AutoCloseable {
-  private static final Pattern NUMBERS = Pattern.compile("(?<=[ :-])(?<!HTTP )\\d+\\b");
+  private static final Pattern NUMBERS = Pattern.compile("(?<=[ :a-z-])(?<!HTTP )\\d+\\b");
   private static final long HEALTH_CHECK_GAP = 50_000;
 
   private static final Duration DOUBT_AFTER = Duration.ofMillis(150);

@@ -90,11 +90,4 @@ Five of the 22 false failovers were of such nodes, in the end. The other 17 were
 
 A run on 1,000 hosts should wait until a late host is no longer buried, since three times as many nodes would then connect to it.
 
-## The second run's question
-
-Callers now seek a silent peer through the same few relays, and being behind excuses a node for 10 s at most. Does a late host now recover, so that 300 hosts come through all four faults with no request given up?
-Only hosts with a core of their own and hundreds of peers can show it. The machines and the load are the same, and each host now records how it uses its time.
-
-## The third run's question
-
-In the second run one generator drowned in its own TLS handshakes after the blackout, and its requests timed out. With eight cores for each generator, the same load, and hosts that shed regions by degrees, does every request come through?
+[Later runs](three-hundred-hosts-again.md) followed that.

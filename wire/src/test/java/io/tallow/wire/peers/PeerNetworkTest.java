@@ -179,11 +179,13 @@ class PeerNetworkTest {
     bystanders.forEach(this::start);
     List<PeerNetwork> callers = machines("gateway", 20).stream().map(this::start).toList();
     Set<Address> relays = new HashSet<>();
-    world.links().tapWith((_, to, request) -> {
-      if (request instanceof PeerRequest.Relay) {
-        relays.add(to);
-      }
-    });
+    world
+        .links()
+        .tapWith((_, to, request) -> {
+          if (request instanceof PeerRequest.Relay) {
+            relays.add(to);
+          }
+        });
 
     target.pause();
     for (int second = 0; second < 30; second++) {

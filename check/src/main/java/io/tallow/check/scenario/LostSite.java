@@ -95,8 +95,9 @@ final class LostSite extends Scenario {
             .formatted(database, RunClock.instant(moment), folder));
     run.workload().readCopy(gateways, "earlier", moment - 1000, moment + BLUR);
     admin.order(
-        "restore?db=%s&ttl=keep&at=%s&%s".formatted(TURNS, RunClock.instant(moment), folder));
-    Rows kept = gateways.execute(TURNS, "SELECT count(*), max(n) FROM counted");
+        "restore?db=amid&ttl=keep&from=%s&at=%s&%s"
+            .formatted(TURNS, RunClock.instant(moment), folder));
+    Rows kept = gateways.execute("amid", "SELECT count(*), max(n) FROM counted");
     run.expect(
         kept.integer(0, 0) == kept.integer(0, 1) && kept.integer(0, 0) < written,
         "of %d writes in turn, a moment amid them has %d, up to number %d"

@@ -46,6 +46,10 @@ class MinuteTotalsTest {
   private long now;
   private int farms = 1;
   private boolean putsOffTotals;
+
+  /** With a value for every tag, a filter can name single series. */
+  private String blade;
+
   private final List<Object[]> written = new ArrayList<>();
 
   /** A query that has its snapshot, and runs after later ones. */
@@ -66,6 +70,7 @@ class MinuteTotalsTest {
     now = seed % 2 == 0 ? -20 * MINUTE : 1000 * MINUTE;
     farms = 1 + seed % 4;
     putsOffTotals = seed % 3 == 1;
+    blade = seed % 6 == 1 ? "b" : null;
     // Tiny objects cut a series' minutes apart, and without a cache only the stored ones last.
     region =
         new TestRegion(Runnable::run, seed % 5 == 0 ? 0 : 256 << 20, seed % 3 == 0 ? 300 : 8 << 20);
@@ -247,6 +252,89 @@ class MinuteTotalsTest {
             reference.query(plan));
       }
     }
+  }
+
+  @Test
+  void oneSeriesNeverWaitsForTheTotalsOfItsFarm() {
+    var clock = new AtomicLong();
+    region = new TestRegion(Runnable::run, 256 << 20, 8 << 20, () -> clock.addAndGet(2_000_000));
+    ScanPlan farm = writeAFarm(100);
+    Deque<Runnable> turns = new ArrayDeque<>();
+    try (RegionStore.Snapshot snapshot = region.store.pin();
+        var memory = region.engine.scanMemory().open("")) {
+      var ofFarm = region.engine.scan(farm, List.of(snapshot), turns::add, memory);
+      turns.remove().run();
+      assertThat(ofFarm).isNotDone();
+
+      var answer =
+          region.engine.scan(ofOneSeries(farm), List.of(snapshot), Runnable::run, memory, _ -> {});
+
+      assertThat(answer).isDone();
+      assertThat(answer.join().statistics().rows()).isEqualTo(120);
+      while (!turns.isEmpty()) {
+        turns.remove().run();
+      }
+    }
+  }
+
+  @Test
+  void oneSeriesLeavesManyStaleMinutesOfItsFarmToASequel() {
+    ScanPlan farm = writeAFarm(100);
+    check(farm);
+    apply(IntStream.range(0, 4).mapToObj(minute -> correction(minute * MINUTE)).toList());
+
+    region.sequels = new ArrayList<>();
+    try (RegionStore.Snapshot snapshot = region.store.pin()) {
+      assertThat(region.scan(ofOneSeries(farm), snapshot).statistics().rows()).isEqualTo(120);
+      run(region.sequels);
+    }
+
+    assertThat(region.rowsRead(ofOneSeries(farm))).isZero();
+    assertThat(region.rowsRead(farm)).isZero();
+    check(ofOneSeries(farm));
+  }
+
+  @Test
+  void oneSeriesOfAGiantFarmIsReadFromItsRowsAndRefreshesNothing() {
+    ScanPlan farm = writeAFarm(1100);
+    check(farm);
+    assertThat(region.rowsRead(farm)).isZero();
+    apply(List.<Object[]>of(correction(0)));
+
+    region.sequels = new ArrayList<>();
+    try (RegionStore.Snapshot snapshot = region.store.pin()) {
+      assertThat(region.scan(ofOneSeries(farm), snapshot).statistics().rows()).isEqualTo(120);
+    }
+    assertThat(region.sequels).isEmpty();
+    check(ofOneSeries(farm));
+  }
+
+  /** Each series gets 120 rows. */
+  private ScanPlan writeAFarm(int series) {
+    blade = "b";
+    for (; now < 6 * MINUTE; now += MINUTE / 20) {
+      apply(IntStream.range(0, series).mapToObj(turbine -> row(now, turbine)).toList());
+    }
+    var sum = Turbines.aggregate(Aggregate.Function.SUM, Turbines.POWER);
+    return Turbines.plan(new ScanPlan.Groups(List.of(), List.of(sum), 1));
+  }
+
+  private Object[] correction(long time) {
+    Object[] row = row(time, 0);
+    row[Turbines.POWER.id()] = 1000.0;
+    return row;
+  }
+
+  private ScanPlan ofOneSeries(ScanPlan plan) {
+    return plan.ofSeries(
+        oneTurbineIn(new ScanPlan.TagFilter(Turbines.FARM.id(), List.of("f"))), null);
+  }
+
+  private List<ScanPlan.TagFilter> oneTurbineIn(ScanPlan.TagFilter farms) {
+    var turbine = new ScanPlan.TagFilter(Turbines.TURBINE.id(), List.of("t1"));
+    return blade == null
+        ? List.of(farms, turbine)
+        : List.of(farms, turbine, new ScanPlan.TagFilter(Turbines.BLADE.id(), List.of(blade)));
   }
 
   @Test
@@ -653,7 +741,7 @@ class MinuteTotalsTest {
             List.of("f", "f2", "", "none").subList(random.nextInt(2), random.nextInt(2, 5)));
     var turbine = new ScanPlan.TagFilter(Turbines.TURBINE.id(), List.of("t1"));
     List<List<ScanPlan.TagFilter>> filters =
-        List.of(List.of(), List.of(), List.of(farm), List.of(farm, turbine), List.of(turbine));
+        List.of(List.of(), List.of(), List.of(farm), oneTurbineIn(farm), List.of(turbine));
     Expression notFirst =
         Expression.Call.of(
             Operation.NOT_EQUAL, ValueType.BOOLEAN, Turbines.FARM, Expression.Constant.of("f1"));
@@ -685,7 +773,7 @@ class MinuteTotalsTest {
   private Object[] row(long time, int turbine) {
     Double power = random.nextInt(8) == 0 ? null : random.nextInt(-400, 400) / 4.0;
     Long status = random.nextInt(3) == 0 ? null : (long) random.nextInt(100);
-    return new Object[] {time, "f", "t" + turbine, power, status, null, null, 1.0};
+    return new Object[] {time, "f", "t" + turbine, power, status, null, blade, 1.0};
   }
 
   private void apply(List<Object[]> rows) {

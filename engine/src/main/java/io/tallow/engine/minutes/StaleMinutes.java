@@ -81,6 +81,11 @@ public final class StaleMinutes {
     return series;
   }
 
+  /** Returns how many minutes are stale in any of those farms. */
+  public int minutes() {
+    return Long.bitCount(stale);
+  }
+
   public boolean isDropped() {
     return window.isDropped;
   }

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * computed, then adds up the totals, and last reads the rows of the times that those leave out.
  *
  * <p>Starting totals takes several times as long as reading the rows. So where it may, a scan reads
- * the rows, and leaves that to a sequel. So do those that come while the sequel runs.
+ * the rows, and leaves that to a sequel. So do those that come while the sequel runs. Totals are
+ * made a farm at a time, so a scan of single series waits for none but the cheapest.
  */
 final class MinuteScan {
   private static final int FEWEST_MINUTES = 3;
@@ -54,6 +55,9 @@ final class MinuteScan {
   /** So many series or whole farms take about half a millisecond. */
   private static final int UNITS_IN_A_TURN = 256;
 
+  /** To find one series among more takes longer than to read an hour of its rows. */
+  private static final int MOST_SERIES_TO_SEARCH = 1024;
+
   private final ScanColumns columns;
   private final ScanPlan plan;
   private final List<Measure> measures;
@@ -65,9 +69,17 @@ final class MinuteScan {
   private final List<Start> putOff = new ArrayList<>(0);
 
   /** A region whose totals can serve, and the keys that are wanted of it. */
-  record Source(RegionView view, MinuteReader reader, List<KeyRange> keys) {}
+  record Source(RegionView view, MinuteReader reader, List<KeyRange> keys) {
+    RecentMinutes minutes() {
+      return requireNonNull(view.stamp().minutes());
+    }
 
-  /** Totals that are worth starting, for about so many series. */
+    boolean hasSingleSeries() {
+      return ScanColumns.all(keys, each -> each.first() == each.last());
+    }
+  }
+
+  /** Totals that are worth starting for about so many series, or with none only refreshing. */
   private record Start(Source source, MinuteQuery query, long series) {}
 
   MinuteScan(
@@ -115,7 +127,8 @@ final class MinuteScan {
           || stale == null
           || !stale.hasTotals()
           || isTooLargeToHandOn(stale)
-          || isBeingStarted(view, query, stale)) {
+          || isBeingStarted(source, query, stale)
+          || leavesItsFarmAlone(source, query, stale)) {
         others.add(view);
         continue;
       }
@@ -166,7 +179,7 @@ final class MinuteScan {
         source.keys,
         () -> {
           long series = newSeries.getAsLong();
-          if (series == 0 || !mayReadRowsInstead(source.view, query)) {
+          if (series == 0 || !mayReadRowsInstead(source, query)) {
             return series;
           }
           putOff.add(new Start(source, query, series));
@@ -174,16 +187,39 @@ final class MinuteScan {
         });
   }
 
-  private boolean isBeingStarted(RegionView view, MinuteQuery query, StaleMinutes stale) {
+  private boolean isBeingStarted(Source source, MinuteQuery query, StaleMinutes stale) {
     return !stale.keys().isEmpty()
-        && MinuteRefresh.isRunningAfterAnswer(requireNonNull(view.stamp().minutes()), measures)
-        && mayReadRowsInstead(view, query);
+        && MinuteRefresh.isRunningAfterAnswer(source.minutes(), measures)
+        && mayReadRowsInstead(source, query);
   }
 
-  private boolean mayReadRowsInstead(RegionView view, MinuteQuery query) {
+  /** Whether single series had better read their rows. It then leaves their refresh to a sequel. */
+  private boolean leavesItsFarmAlone(Source source, MinuteQuery query, StaleMinutes stale) {
+    if (allotment.sequels() == null || !source.hasSingleSeries()) {
+      return false;
+    }
+    if (stale.units() > (long) MOST_SERIES_TO_SEARCH * source.keys.size()) {
+      return true;
+    }
+    if (stale.keys().isEmpty()) {
+      return false;
+    }
+    if (source.minutes().refreshOf(measures) != null) {
+      return true;
+    }
+    boolean isCheap = stale.series() > 0 && stale.series() * stale.minutes() <= UNITS_IN_A_TURN;
+    if (!isCheap) {
+      putOff.add(new Start(source, query, 0));
+    }
+    return !isCheap;
+  }
+
+  private boolean mayReadRowsInstead(Source source, MinuteQuery query) {
     return allotment.sequels() != null
-        && requireNonNull(view.stamp().minutes()).rowsReadInstead(measures).get()
-            < SCANS_PER_START * view.densityBetween(query.minTime(), query.maxTime()).rows();
+        && (source.hasSingleSeries()
+            || source.minutes().rowsReadInstead(measures).get()
+                < SCANS_PER_START
+                    * source.view.densityBetween(query.minTime(), query.maxTime()).rows());
   }
 
   /** Takes one region at a time, to leave room for the queries that follow. */

@@ -204,6 +204,12 @@ public final class Door {
       }
     }
 
+    /** Requests for one lost host would soon hold every place, and then all come back at once. */
+    private void standAside() {
+      queries.window.expectPassingLines();
+      leave();
+    }
+
     private void finishLive(long took) {
       heavyQueries.noteLive(job.tenant(), waitedNanos + took);
       liveAtOnce +=
@@ -303,6 +309,9 @@ public final class Door {
                 Pass pass = new Pass(this, job, kind, place, askedAt);
                 job.heldUp(pass.waitedNanos);
                 inside.add(pass);
+                if (isLive(this)) {
+                  job.whenWaitingForOwner(pass::standAside);
+                }
                 return pass;
               });
       if (!watching) {

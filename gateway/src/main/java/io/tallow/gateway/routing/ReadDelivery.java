@@ -454,6 +454,7 @@ final class ReadDelivery<R, T> {
           && TallowException.unwrap(failure) instanceof TallowException error) {
         failed(error);
       } else {
+        job.waitedForOwner();
         refused("its owner cannot be reached");
       }
     }

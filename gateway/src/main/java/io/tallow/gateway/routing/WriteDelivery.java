@@ -503,6 +503,9 @@ public abstract class WriteDelivery<R> extends Steps<R> {
         finishIfSettled();
         return;
       }
+      if (cause instanceof CallFailure) {
+        job.waitedForOwner();
+      }
       // A try that left without a reading of the owner's clock is always refused.
       boolean harmless =
           notAfter == OwnerClocks.PAST

@@ -90,6 +90,17 @@ class DoorTest {
   }
 
   @Test
+  void requestsThatWaitForAnOwnerGiveUpTheirPlaces() {
+    for (int i = 0; i < 100; i++) {
+      Job job = Job.unmetered(loop, "north");
+      loop.execute(() -> door.admit(job, Kind.WRITE).thenRunAsync(job::waitedForOwner, loop));
+    }
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(world.await(write("north"))).isBetween(0L, 10L);
+  }
+
+  @Test
   void aDistantClusterIsNotTakenForABusyOne() {
     Supplier<CompletableFuture<?>> distant = () -> loop.sleep(Duration.ofMillis(100));
     var offered = offer(5000, Duration.ofMillis(1), () -> ask("north", Kind.WRITE, distant));

@@ -38,6 +38,7 @@ public final class Job {
   private long heldUpNanos;
   private long usedElsewhereNanos;
   private boolean waitedForOwner;
+  private @Nullable Runnable onWaitForOwner;
   private boolean closed;
 
   /** {@code id} is the same on every node that works for the request. */
@@ -119,9 +120,18 @@ public final class Job {
     return heldUpNanos;
   }
 
-  /** Notes that a region was between owners, so the request's time says nothing of the load. */
+  /** Notes that a region had no owner in reach, so the request's time says nothing of the load. */
   public void waitedForOwner() {
     waitedForOwner = true;
+    if (onWaitForOwner != null) {
+      loop.execute(onWaitForOwner);
+      onWaitForOwner = null;
+    }
+  }
+
+  /** Runs one task on the loop after the next {@link #waitedForOwner}. */
+  public void whenWaitingForOwner(Runnable task) {
+    onWaitForOwner = task;
   }
 
   public boolean hasWaitedForOwner() {

@@ -28,6 +28,9 @@ public final class Window {
   /** A line of queries that is this far behind serves its newest, since old ones get given up. */
   private static final long LONG_LINE_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** The same while the line has a passing cause. Its oldest can still be answered in time. */
+  private static final long LONG_PASSING_LINE_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** Requests of one kind cost about the same, so that a small one never waits for large ones. */
   public enum Kind {
     WRITE,
@@ -120,12 +123,14 @@ public final class Window {
   private long held;
   private int waiters;
   private boolean dispatching;
+  private long passesAt;
 
   /** {@code shortage} tells a request that gave up what it waited for. */
   public Window(Loop loop, long capacity, String shortage) {
     this.loop = loop;
     this.capacity = capacity;
     this.shortage = shortage;
+    passesAt = loop.nanoTime();
   }
 
   /**
@@ -213,6 +218,11 @@ public final class Window {
     resize(2 * total);
   }
 
+  /** Says that lines will form for a moment, and then drain. They keep their order meanwhile. */
+  public void expectPassingLines() {
+    passesAt = loop.nanoTime() + LONG_PASSING_LINE_NANOS;
+  }
+
   public boolean hasWaiters() {
     return !round.isEmpty();
   }
@@ -247,9 +257,11 @@ public final class Window {
   private @Nullable Place next() {
     Place aboveItsShare = null;
     if (held < capacity) {
+      long now = loop.nanoTime();
+      long longLine = passesAt - now > 0 ? LONG_PASSING_LINE_NANOS : LONG_LINE_NANOS;
       for (Line line : round) {
         Place oldest = line.waiting.getFirst();
-        boolean isLong = loop.nanoTime() - oldest.askedAt > LONG_LINE_NANOS;
+        boolean isLong = now - oldest.askedAt > longLine;
         Place place = isLong && line.name.kind().isQuery() ? line.waiting.getLast() : oldest;
         if (fits(place)) {
           if (line.held == 0 || line.held + place.amount <= shareOf(line)) {

@@ -82,6 +82,20 @@ class WindowTest {
   }
 
   @Test
+  void aPassingLineKeepsItsOrderForASecond() {
+    var queries = enter("north", Kind.QUERY, 4);
+    world.runFor(Duration.ofMillis(500));
+    window.expectPassingLines();
+
+    queries.getFirst().resultNow().release();
+    assertThat(queries).map(CompletableFuture::isDone).containsExactly(true, true, false, false);
+
+    world.runFor(Duration.ofMillis(600));
+    queries.get(1).resultNow().release();
+    assertThat(queries).map(CompletableFuture::isDone).containsExactly(true, true, false, true);
+  }
+
+  @Test
   void aPlaceIsHeldForAsLongAsItsWorkLasts() {
     var hanging = new CompletableFuture<String>();
     window.run(job("north"), Kind.WRITE, 1, LONGEST_WAIT, () -> hanging);

@@ -81,6 +81,10 @@ final class LeaseWork {
     return lease;
   }
 
+  int countRegions() {
+    return regions.all().size();
+  }
+
   long millisToDisks() {
     return logTimer.poll();
   }

@@ -46,10 +46,11 @@ public final class Inheritances {
       SharedLog log,
       BackgroundBudget budget,
       LongSupplier spareBytes,
+      Loan loan,
       Follower.Opener opener) {
     this.log = log;
     this.loop = loop;
-    memory = new Allowance(spareBytes);
+    memory = new Allowance(spareBytes, loan);
     fetcher = new Fetcher(loop, objects, log, memory, budget, new Applier(loop, budget, opener));
   }
 
@@ -97,6 +98,10 @@ public final class Inheritances {
     return inheritance == null ? null : inheritance.takeFollower();
   }
 
+  public int count() {
+    return byRegion.size();
+  }
+
   public void countOpening(boolean isTakeover) {
     takeovers += isTakeover ? 1 : 0;
   }
@@ -135,16 +140,20 @@ public final class Inheritances {
    * region serves, so all regions lose pages before any loses its log.
    */
   public void giveWay() {
-    if (!memory.isExceeded()) {
-      return;
+    if (memory.isExceeded()) {
+      shrink();
     }
+    memory.settleLoan();
+  }
+
+  private void shrink() {
     for (boolean anyDropped = true; anyDropped; ) {
       anyDropped = false;
       for (Inheritance each : byRegion.values()) {
-        anyDropped |= !memory.hasRoomForParts(0) && each.dropAPart();
+        anyDropped |= !memory.hasRoomForPages(0) && each.dropPages();
       }
     }
-    dropOldestWhile(_ -> !memory.hasRoomForParts(0));
+    dropOldestWhile(_ -> !memory.hasRoomFor(0));
   }
 
   private void dropOldestWhile(Predicate<Inheritance> unwanted) {

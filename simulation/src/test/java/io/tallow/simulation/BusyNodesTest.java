@@ -21,6 +21,7 @@ final class BusyNodesTest {
 
   private final Stage stage = new Stage(1, null, SimulatedCluster::deployOnAmpleCores);
   private final List<Machine> gateways = stage.cluster.machines(Role.GATEWAY);
+  private long takeoversInTheFailover;
 
   @Test
   void aStorageNodeWhoseEveryAnswerIsSecondsLateKeepsItsLease() {
@@ -93,7 +94,7 @@ final class BusyNodesTest {
     stage.cluster.rewriteStorageRequests(BusyNodesTest::withoutOrigins);
 
     assertThat(mostOpeningAsASlowNodeReturns()).isEqualTo(1);
-    assertThat(stage.cluster.takeovers()).isZero();
+    assertThat(stage.cluster.takeovers()).isEqualTo(takeoversInTheFailover);
   }
 
   @Test
@@ -128,6 +129,7 @@ final class BusyNodesTest {
     int before = stage.regionsOn(name);
     owner.kill();
     stage.world.runFor(Duration.ofSeconds(5));
+    takeoversInTheFailover = stage.cluster.takeovers();
     stage.cluster.bootIfDown(owner);
     owner.cores().setSlowness(10);
 

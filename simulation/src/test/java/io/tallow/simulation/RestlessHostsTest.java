@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
+import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Cores;
@@ -55,6 +56,38 @@ final class RestlessHostsTest {
     assertThat(stage.regionsOn("storage-6")).isEqualTo(left);
     stage.world.runFor(Duration.ofMinutes(2));
     assertThat(stage.regionsOn("storage-6")).isGreaterThan(before / 2);
+  }
+
+  @Test
+  void afterABlackoutRegionsLeaveAHostThatIsTooSlowToOpenThem() {
+    Stage stage = onSmallHosts();
+    Machine slow = stage.world.machine("storage-6");
+    List<Region> its = stage.state().regions().ownedBy(stage.state().node("storage-6").lease());
+    long lease = its.getFirst().lease();
+    stage.cluster.machines().forEach(Machine::kill);
+    stage.cluster.dropStorageCalls((caller, request) ->
+        caller.equals(slow)
+            && (request instanceof DiskRequest.ReadRecords
+                || request instanceof DiskRequest.ReadRecordsTogether
+                || request instanceof DiskRequest.GetObject));
+
+    Machine awaited = stage.world.machine("storage-8");
+    stage.cluster.machines().stream()
+        .filter(node -> !node.equals(awaited))
+        .forEach(stage.cluster::bootIfDown);
+    stage.until("it has its regions again", () -> stage.now(its.getFirst()).lease() != lease);
+    cores.get("host-6").lose(STOLEN);
+    keepWorking(stage, slow, stage.world.nanoTime() + Duration.ofSeconds(9).toNanos());
+    stage.world.runFor(Duration.ofSeconds(9));
+
+    assertThat(stage.owners()).contains("storage-8");
+    assertThat(its).allMatch(region -> !stage.ownerName(stage.now(region)).equals("storage-6"));
+    cores.get("host-6").lose(0);
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(stage.results("move_region"))
+        .isNotEmpty()
+        .allMatch(move -> move.subject().endsWith("does not open"));
+    stage.settle();
   }
 
   @ParameterizedTest

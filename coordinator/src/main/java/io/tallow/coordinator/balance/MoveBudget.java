@@ -11,6 +11,7 @@ import io.tallow.procedure.Executor;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Metric;
+import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -82,6 +83,8 @@ public final class MoveBudget {
   private final Set<Long> opening = new HashSet<>();
   private Places places = new Places(0);
   private long renewedAt;
+  private boolean mostAreDone;
+  private boolean isForRescuesOnly;
 
   /** New heirs read from the same disks as a takeover and its first queries. */
   private long quietUntil = Long.MIN_VALUE;
@@ -117,7 +120,7 @@ public final class MoveBudget {
     opening.clear();
     boolean takesOver = false;
     for (Region region : state.regions().opening()) {
-      if (!isMoving(region)) {
+      if (!isMoving(region.id())) {
         opening.add(region.lease());
         takesOver |= region.isReplaying();
       }
@@ -125,6 +128,9 @@ public final class MoveBudget {
     if (takesOver && fitness.isRecovering(LONGEST_TAKEOVER)) {
       quietUntil = now + AFTER_A_FAILOVER.toNanos();
     }
+    long live = state.leases().all().stream().filter(Lease::isLive).count();
+    mostAreDone = 4 * (live - opening.size()) >= 3L * state.nodes(Role.STORAGE).size();
+    isForRescuesOnly = mustWait(Cure.BALANCE);
     freeOn.clear();
     long atEase =
         state.leases().all().stream()
@@ -132,7 +138,7 @@ public final class MoveBudget {
             .limit(MOST_PLACES / PLACES_FOR_EACH_NODE_AT_EASE)
             .count();
     int total =
-        atEase == 0 || fitness.isRecovering(AFTER_A_FAILOVER)
+        atEase == 0 || mustWait(Cure.RESCUE)
             ? 0
             : Math.clamp(PLACES_FOR_EACH_NODE_AT_EASE * atEase, FEWEST_PLACES, MOST_PLACES);
     places =
@@ -165,11 +171,25 @@ public final class MoveBudget {
 
   /** How many more may start now, in the whole cluster. */
   public int free(Cure kind) {
-    return fitness.isRecovering(AFTER_A_FAILOVER) ? 0 : freeUnlessQuiet(kind);
+    return mustWait(kind) ? 0 : freeUnlessQuiet(kind);
+  }
+
+  /** The last nodes may take a minute to return from a blackout, and the others can help sooner. */
+  private boolean mustWait(Cure kind) {
+    return (kind == Cure.RESCUE && mostAreDone)
+        ? fitness.hasLostALease(AFTER_A_FAILOVER)
+        : fitness.isRecovering(AFTER_A_FAILOVER);
+  }
+
+  /** Whether three quarters of the storage nodes have a lease, and no region left to open. */
+  boolean areMostDone() {
+    return mostAreDone;
   }
 
   private int freeUnlessQuiet(Cure kind) {
-    return kind == Cure.HEIR && renewedAt < quietUntil ? 0 : places.freeFor(kind);
+    boolean isQuiet =
+        (kind == Cure.HEIR && renewedAt < quietUntil) || (kind != Cure.RESCUE && isForRescuesOnly);
+    return isQuiet ? 0 : places.freeFor(kind);
   }
 
   /** Whether a cure that gives this lease work may start now. */
@@ -245,8 +265,8 @@ public final class MoveBudget {
     return overloadedAt.containsKey(lease);
   }
 
-  boolean isMoving(Region region) {
-    return byRegion.containsKey(region.id());
+  boolean isMoving(long regionId) {
+    return byRegion.containsKey(regionId);
   }
 
   /** Whether any cure is under way and not stuck. */

@@ -75,7 +75,7 @@ public final class PlannedMoves {
 
   /** Whether work on the region is planned or under way. */
   boolean includes(Region region) {
-    return waitingRegions.contains(region.id()) || budget.isMoving(region);
+    return waitingRegions.contains(region.id()) || budget.isMoving(region.id());
   }
 
   /** Whether any work is planned, or is under way and not stuck. */

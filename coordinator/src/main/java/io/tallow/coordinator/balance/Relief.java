@@ -15,9 +15,12 @@ import io.tallow.procedure.Submission;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves regions that would be better off elsewhere, the most urgent first, as far as the {@link
@@ -76,6 +79,7 @@ public final class Relief {
   private void round() {
     start();
     cures.renew();
+    context.reservations().retainRegions(cures::isMoving);
     moveUnopened();
     List<Lease> standingAside = fitness.leasesStandingAside();
     spells.keySet().retainAll(standingAside.stream().map(Lease::id).toList());
@@ -96,6 +100,7 @@ public final class Relief {
   private void moveUnopened() {
     long now = term.nanoTime();
     Map<Long, Opening> stillOpening = new HashMap<>();
+    Set<Long> unrelieved = new HashSet<>();
     int tries = 0;
     for (Region region : state.regions().opening()) {
       Opening last = openings.get(region.id());
@@ -107,14 +112,45 @@ public final class Relief {
           || (liveness.seemsLinkFull() && !context.stalledOpenings().isStalled(region))
           || fitness.isStrained()) {
         last = new Opening(region.epoch(), now, deadline);
-      } else if (fitness.unexcused(owner.node().name(), now - last.since()) > deadline
-          && tries++ < MOST_TRIES_A_ROUND
-          && move(region, MoveRegion::unopened)) {
-        last = new Opening(region.epoch(), now, 2 * deadline);
+      } else if ((fitness.unexcused(owner.node().name(), now - last.since()) > deadline
+              || (deadline == FIRST_DEADLINE_NANOS && isOutpaced(owner, region)))
+          && !unrelieved.contains(owner.id())
+          && tries++ < MOST_TRIES_A_ROUND) {
+        if (move(region, openerFor(region, owner), MoveRegion::unopened)) {
+          last = new Opening(region.epoch(), now, 2 * deadline);
+        } else {
+          unrelieved.add(owner.id());
+        }
       }
       stillOpening.put(region.id(), last);
     }
     openings = stillOpening;
+  }
+
+  /** An owner without cores can take a minute over what a node that is done opens in a second. */
+  private boolean isOutpaced(Lease owner, Region region) {
+    return cures.areMostDone()
+        && context.stalledOpenings().isStalled(region)
+        && fitness.lacksCores(owner.node().name());
+  }
+
+  /** No client is served meanwhile, so any free place in the cell beats waiting for the best. */
+  private @Nullable Long openerFor(Region region, Lease owner) {
+    Long best = nextOwner(region);
+    if (best != null || cures.free(Cure.RESCUE) == 0) {
+      return best;
+    }
+    int cell = state.cellOf(owner.node().name());
+    Map<Long, Long> other =
+        context
+            .heirs()
+            .choose(
+                List.of(region),
+                lease ->
+                    lease.id() != owner.id()
+                        && state.cellOf(lease.node().name()) == cell
+                        && cures.admits(Cure.RESCUE, lease.id()));
+    return other == null ? null : other.get(region.id());
   }
 
   private void relieve(Lease lease) {
@@ -132,7 +168,7 @@ public final class Relief {
       if (moving < atOnce
           && !region.hidden()
           && !planned.includes(region)
-          && move(region, MoveRegion::evacuating)) {
+          && move(region, nextOwner(region), MoveRegion::evacuating)) {
         moving++;
       }
     }
@@ -156,14 +192,19 @@ public final class Relief {
     }
   }
 
-  /** Returns false if the region's next owner would not be better off, or the budget is spent. */
-  private boolean move(Region region, Function<Region, Submission<Task>> how) {
+  /** Returns null if the region's next owner would not be better off, or the budget is spent. */
+  private @Nullable Long nextOwner(Region region) {
     Long target = cures.free(Cure.RESCUE) == 0 ? null : MoveRegion.nextOwner(context, region);
-    if (target == null || !cures.admits(Cure.RESCUE, target)) {
-      return false;
+    return target != null && cures.admits(Cure.RESCUE, target) ? target : null;
+  }
+
+  private boolean move(
+      Region region, @Nullable Long target, Function<Region, Submission<Task>> how) {
+    if (target != null) {
+      context.reservations().add(region, target);
+      cures.start(Cure.RESCUE, region.id(), target, how.apply(region));
     }
-    cures.start(Cure.RESCUE, region.id(), target, how.apply(region));
-    return true;
+    return target != null;
   }
 
   /** Regions that one request touches should leave together. */

@@ -126,8 +126,17 @@ public final class Fitness {
 
   /** Whether a lease was lost within this time, or nodes are returning from a blackout. */
   public boolean isRecovering(Duration lately) {
-    return health.now - health.leaseLostAt < lately.toNanos()
-        || (isAfterBlackout() && health.leaseLostAt != Health.NEVER);
+    return hasLostALease(lately) || (isAfterBlackout() && health.leaseLostAt != Health.NEVER);
+  }
+
+  public boolean hasLostALease(Duration lately) {
+    return health.now - health.leaseLostAt < lately.toNanos();
+  }
+
+  /** Whether the node waits for its host's cores, which are full or harder to get than others'. */
+  public boolean lacksCores(String node) {
+    NodeWatch watch = health.find(node);
+    return watch != null && watch.host.isCrowded && watch.cores().areScarce();
   }
 
   /** Whether a lease could serve a region if it were given one now. */

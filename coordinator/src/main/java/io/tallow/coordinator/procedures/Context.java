@@ -63,6 +63,7 @@ public final class Context {
   private final AbsentHosts absentHosts;
   private final FreedNames freedNames;
   private final StalledOpenings stalledOpenings;
+  private final Reservations reservations = new Reservations();
   private final Ledger<Task> ledger;
   private RegionSizes sizes = RegionSizes.UNKNOWN;
   private LongSupplier archivedMillis = () -> 0;
@@ -198,6 +199,10 @@ public final class Context {
 
   public FreedNames freedNames() {
     return freedNames;
+  }
+
+  public Reservations reservations() {
+    return reservations;
   }
 
   public StalledOpenings stalledOpenings() {

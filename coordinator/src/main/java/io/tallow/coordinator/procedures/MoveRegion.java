@@ -37,10 +37,17 @@ public sealed interface MoveRegion extends Task {
     /** The lease that the region could go to now, if there is one. */
     @Nullable Long destination(Context context, Region region) {
       if (target == null) {
-        return nextOwner(context, region);
+        Long reserved = context.reservations().leaseFor(region);
+        return reserved != null && ifUsable(context, reserved) != null
+            ? reserved
+            : nextOwner(context, region);
       }
       Node node = context.state().findNode(target);
-      Lease lease = node == null ? null : context.state().leases().findLive(node.lease());
+      return node == null ? null : ifUsable(context, node.lease());
+    }
+
+    private static @Nullable Long ifUsable(Context context, long leaseId) {
+      Lease lease = context.state().leases().findLive(leaseId);
       return lease != null
               && context.fitness().canServe(lease)
               && !context.state().isDraining(lease)

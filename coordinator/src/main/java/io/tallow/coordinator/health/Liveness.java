@@ -65,6 +65,11 @@ public final class Liveness {
     return health.seemsLinkFull();
   }
 
+  /** The same for any moment of so long a past. */
+  public boolean hasLinkSeemedFull(Duration lately) {
+    return health.now - lately.toNanos() < health.ownLink.fullUntil();
+  }
+
   /** The leader's own orders take all that it allows them on its link. */
   public void ordersFillLink() {
     health.ownLink.filledByOrders(health.now);

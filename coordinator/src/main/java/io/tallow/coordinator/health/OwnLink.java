@@ -56,7 +56,11 @@ final class OwnLink {
   }
 
   boolean seemsFull(long now) {
-    return isExpectedFull(now)
-        || (lateAt.size() > FEW_HOSTS && now - lateAt.firstEntry().getValue() < MEMORY);
+    return now < fullUntil();
+  }
+
+  long fullUntil() {
+    long manyLateAt = lateAt.size() > FEW_HOSTS ? lateAt.firstEntry().getValue() : Health.NEVER;
+    return Math.max(expectedAt, manyLateAt) + MEMORY;
   }
 }

@@ -453,7 +453,9 @@ final class Reconciler {
         !orders.closures().isEmpty() && sentAt.remove(lease.id(), index) && !answered;
     boolean releasing = open.stream().anyMatch(r -> r.tenure().goal() == RegionSpec.Goal.RELEASE);
     long since = (answered && !releasing) || !isHeard(lease) ? term.nanoTime() : attempt.since();
-    Duration deadline = workspace.liveness().seemsLinkFull() ? DEADLINE_ON_A_FULL_LINK : DEADLINE;
+    // An order that the full link held up gets the usual time after that has ended.
+    Duration deadline =
+        workspace.liveness().hasLinkSeemedFull(DEADLINE) ? DEADLINE_ON_A_FULL_LINK : DEADLINE;
     long waited = workspace.fitness().unexcused(lease.node().name(), term.nanoTime() - since);
     if (waited > deadline.toNanos()) {
       membership.revoke(

@@ -83,7 +83,10 @@ public final class Relief {
     moveUnopened();
     List<Lease> standingAside = fitness.leasesStandingAside();
     spells.keySet().retainAll(standingAside.stream().map(Lease::id).toList());
-    standingAside.forEach(this::relieve);
+    // While nodes return from a blackout, only regions that serve nothing are worth a move.
+    if (!fitness.isRecovering(Duration.ZERO)) {
+      standingAside.forEach(this::relieve);
+    }
 
     if (context.config().autoBalance()) {
       state.regions().homes().forEach(this::handBack);

@@ -54,6 +54,27 @@ One of the slowest had its storage nodes listening after 27 s, where a usual one
 
 So once nine in ten nodes serve, the rest are awaited for only 3 s. That bounds the regions that must [move back](a-blackout-behind-a-narrow-link.md#slow-starters) to a tenth. Clusters of fewer than ten storage nodes wait as before.
 
+## Slow openers
+
+A third run had all the changes above but the last. It still had 11 false failovers, six of them whole hosts that fell silent in the blackout. That blackout was blind for 119 s, until one host with a fifth of its core had opened its regions.
+
+| Seconds after the restart | 15 | 25 | 35 | 45 | 55 | 85 |
+|---|---|---|---|---|---|---|
+| Regions that were opening | 7,383 | 2,989 | 1,125 | 378 | 60 | 4 |
+| On how many of 600 nodes | 233 | 109 | 51 | 19 | 6 | 2 |
+
+No move could start for the first minute, since the budget stayed shut while any node was still returning. When it opened, a region that did not open reached another node in about 2 s.
+
+| Option | Outcome |
+|---|---|
+| Open the region on a second node too | Rejected on paper. The first may begin to serve at any moment, so it must release the region or be fenced. |
+| Fail the slow node over | Rejected on paper. Its open regions would close again. |
+| **Move a region after 5 s if its host is short of cores and three quarters of the nodes are done** | Chosen. Only a region's first move is so early, or one that is slow everywhere would never open. In the simulator, a slow host's 25 regions were open elsewhere 9 s after its failover began. |
+
+By the code, moves that start together all chose the same emptiest node, which takes 16 at a time. So a move now keeps the place that the budget gave it, and a region that does not open takes any free place in its cell.
+
+Opening the budget sooner at first let doubtful nodes be emptied during a blackout too. That changed a run of `FullLinkTest`, which then showed an old fault: an order that the full link had held up cost its owner the lease as soon as the link seemed clear. Both are mended.
+
 ## Stand-ins
 
 The leader's loop, its traffic in calm and a restart of all coordinators [still miss their targets](the-leader-under-stolen-time.md#what-is-still-missed). One run of `tallow bench coordinator --tls --storage-per-host 2 --fields 100 --seconds 20` had nine saturated cores of a busy 2.8 GHz Xeon, and a profiler.

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -250,7 +251,12 @@ public record TableSchema(
   }
 
   public Column timeColumn() {
-    return columns.stream().filter(c -> c.role() == ColumnRole.TIME).findFirst().orElseThrow();
+    for (Column column : columns) {
+      if (column.role() == ColumnRole.TIME) {
+        return column;
+      }
+    }
+    throw new NoSuchElementException(name + " has no time");
   }
 
   /** Returns this version with another TTL and another limit of expired rows. */

@@ -10,12 +10,11 @@ import io.tallow.sql.syntax.Errors;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the times and durations of one SELECT, and takes its range out of its condition. */
 record Times(long now, ZoneId zone) {
-  private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final String DATE = "0000-00-00";
 
   /** A condition in two parts, both of which must hold. */
   record Split(TimeRange range, @Nullable Expr rest) {}
@@ -80,7 +79,7 @@ record Times(long now, ZoneId zone) {
         case Expr.Literal(Constant number) when number.type() == ValueType.DOUBLE ->
             (long) number.asDouble();
         case Expr.Literal(Constant text)
-            when text.type() == ValueType.TEXT && DATE.matcher(text.asText()).lookingAt() ->
+            when text.type() == ValueType.TEXT && startsWithDate(text.asText()) ->
             Timestamps.parse(text.asText(), zone);
         case Expr.Binary binary -> arithmetic(binary);
         default ->
@@ -90,6 +89,15 @@ record Times(long now, ZoneId zone) {
     } catch (ArithmeticException _) {
       throw Errors.invalid("a time or a duration is out of range");
     }
+  }
+
+  private static boolean startsWithDate(String text) {
+    boolean fits = text.length() >= DATE.length();
+    for (int i = 0; fits && i < DATE.length(); i++) {
+      char next = text.charAt(i);
+      fits = DATE.charAt(i) == '0' ? next >= '0' && next <= '9' : next == DATE.charAt(i);
+    }
+    return fits;
   }
 
   private long arithmetic(Expr.Binary binary) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * each series begins, and leaves the spelling to a format.
  */
 public abstract class SeriesEncoder {
+  private static final int SAMPLE_BYTES = 1024;
+
   ByteSink out = new ByteSink(2048);
   int statement = -1;
   Shape shape = new Shape(null, false, List.of(), List.of(), ZoneOffset.UTC);
@@ -90,6 +92,18 @@ public abstract class SeriesEncoder {
 
   /** Encodes rows until the page is used up, or about this many bytes wait to be taken. */
   public final void fill(int enoughBytes) {
+    // Growing the array would copy it, so the first rows say how much room the others need.
+    int firstRow = row;
+    int start = out.size();
+    encodeRows(Math.min(enoughBytes, start + SAMPLE_BYTES));
+    if (row > firstRow && row < page.size()) {
+      double rest = (double) (out.size() - start) / (row - firstRow) * (page.size() - row);
+      var _ = out.reserve((int) Math.min(1.1 * rest, enoughBytes));
+      encodeRows(enoughBytes);
+    }
+  }
+
+  private void encodeRows(int enoughBytes) {
     if (row == page.size()) {
       return;
     }
@@ -98,8 +112,6 @@ public abstract class SeriesEncoder {
       widestRow = Math.addExact(widestRow, cell.widest());
     }
     int batch = Math.max(1, enoughBytes / 4 / widestRow);
-    // A value and its comma usually take about ten bytes, and growing the array would copy it.
-    var _ = out.reserve(Math.clamp(12L * (page.size() - row) * (cells.length + 1), 0, enoughBytes));
     while (row < page.size() && out.size() < enoughBytes) {
       if (!isInSeries(row)) {
         boolean isFirst = series == null;

@@ -167,7 +167,10 @@ public final class Parser {
   }
 
   private Slice slice(String limit, String offset) {
-    return new Slice(tokens.accept(limit) ? count() : 0, tokens.accept(offset) ? count() : 0);
+    long most = tokens.accept(limit) ? count() : 0;
+    long skipped = tokens.accept(offset) ? count() : 0;
+    // The same object is quicker to compare, when a kept plan is looked up.
+    return most == 0 && skipped == 0 ? Slice.ALL : new Slice(most, skipped);
   }
 
   private long count() {

@@ -12,6 +12,7 @@ import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan.RowOrder;
+import io.tallow.model.scan.Frame;
 import io.tallow.model.scan.WindowFunction;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Expressions;
@@ -138,7 +139,27 @@ final class Translator {
           buckets != null
               && selection.fill().kind() != Fill.Kind.NONE
               && calls.stream().anyMatch(call -> Calls.kindOf(call).isFilled());
-      return showsGaps ? rows : withValues(rows, calls);
+      return showsGaps ? withValuesOrGaps(rows, calls) : withValues(rows, calls);
+    }
+
+    /** A transformation has no empty buckets, and another call only in a series where it has values. */
+    private Rows withValuesOrGaps(Rows rows, List<Expr.Call> calls) {
+      if (calls.stream().map(Calls::fieldOf).distinct().count() == 1) {
+        return rows;
+      }
+      Windowing series = Windowing.along(ids, rows, false);
+      List<Expression> shown = new ArrayList<>();
+      for (Expr.Call call : calls) {
+        Expression value = rows.value(call);
+        shown.add(
+            Calls.kindOf(call).isFilled() && !Build.isNull(value)
+                ? Build.test(
+                    Operation.GREATER,
+                    series.reduce(Aggregate.Function.COUNT, value, Frame.ALL),
+                    Build.integer(0))
+                : Build.present(value));
+      }
+      return series.over(rows).where(Build.any(shown));
     }
 
     /** The rows of FROM and WHERE. A subquery keeps the series of {@code apart} apart. */

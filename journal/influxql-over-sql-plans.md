@@ -22,6 +22,31 @@ The translation followed InfluxDB 1.6.7's behaviour as its source shows it, and 
 
 The rest were faults of InfluxDB or of the generator. The manual lists the former, and the generator leaves them out. So its agreement says nothing of those cases, most of which `OwnAnswersTest` holds.
 
+## Real dashboards
+
+The random statements share their author's blind spots. `compare_dashboards.py`, beside the acceptance tests, takes the queries out of Grafana's files, invents rows for the names that they use, and asks both servers.
+
+| Repository on GitHub, at commit | Equal | Of those, without rows | Different | Refused |
+|---|---|---|---|---|
+| 4teamwork/grafana-telegraf-dashboard, bd47e87 | 82 | 0 | 0 | 0 |
+| VictorRobellini/pfSense-Dashboard, 248c91b | 49 | 13 | 0 | 0 |
+| jasonacox/Powerwall-Dashboard, 1109e52 | 461 | 8 | 0 | 0 |
+| jorgedlcruz/vmware-grafana, e50f178 | 93 | 0 | 0 | 0 |
+| jorgedlcruz/veeam-enterprise_manager-grafana, 27aa658 | 50 | 1 | 0 | 0 |
+| unpoller/dashboards, 1c97958 | 223 | 24 | 0 | 0 |
+| cybertec-postgresql/pgwatch2, 0c00902, without the files for PostgreSQL and Prometheus | 332 | 11 | 6 | 0 |
+| ha-puzzles/evcc-grafana-dashboards, 13fe0dd | 206 | 36 | 6 | 3 |
+
+That is 1,496 of 1,511 distinct queries, or 99.0%. Another 76 do not count, since InfluxDB refuses them as the script fills in their variables.
+
+- **Six differ by a fault in InfluxDB's subqueries.** They average a quotient or a sum of two rates over several series. Tallow's answer is the mean of the rows that InfluxDB gives for the subquery alone, and InfluxDB's is not.
+- **Six differ by its integral of integers.** Over three buckets, a symmetric triangle gives 1,250, 5,000 and 3,750 as integers, and 1,250, 7,500 and 1,250 as floats. We had taken that for a cut fraction.
+- **Three were refused for their memory.** They have no end, and so ask for each of the two million minutes since the invented rows.
+
+The first run had four more differences, which were ours. A tag that only a subquery's `GROUP BY` gives is the empty text where it is missing, so `count(tag)` was one short. And `SHOW` ignores `tag = true`, where we found no series.
+
+A new seed of 6,000 random statements had three differences. One was ours: rows of only nulls, in a series that lacks the field of the call beside a transformation. Two remain: a rate of a straight line that rounding puts on either side of zero, and a NaN divided by zero.
+
 ## Speed
 
 `tallow bench peers --workload influxql`, with server and client on two shared cores of a busy machine. Each figure is the median of a single run.

@@ -17,4 +17,4 @@ Of these options only the chosen ones were built. [Their times](work-at-the-rows
 
 **What failed.** `TimeWeightedModelTest` adds up random series minute by minute. It caught a series that had ended with a row without the field, whose last value was taken for NULL.
 
-**Cost.** Spans do not use the minute summaries. A series that has ended keeps its last value under `'locf'` until its rows expire.
+**Cost.** Spans do not use the minute summaries. A series that has ended keeps its last value under `'locf'` until its rows expire. [A longest gap](a-longest-gap.md) came later.

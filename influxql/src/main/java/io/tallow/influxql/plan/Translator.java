@@ -11,8 +11,8 @@ import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
-import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.model.scan.Frame;
+import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.model.scan.WindowFunction;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Expressions;
@@ -142,7 +142,9 @@ final class Translator {
       return showsGaps ? withValuesOrGaps(rows, calls) : withValues(rows, calls);
     }
 
-    /** A transformation has no empty buckets, and another call only in a series where it has values. */
+    /**
+     * A transformation has no empty buckets, and another call only in a series where it has values.
+     */
     private Rows withValuesOrGaps(Rows rows, List<Expr.Call> calls) {
       if (calls.stream().map(Calls::fieldOf).distinct().count() == 1) {
         return rows;

@@ -231,6 +231,7 @@ These are roughly in order of time. For the present design, start with [the cost
 - [Tenants in few cells](tenants-in-few-cells.md)
 - [The leader under stolen time](the-leader-under-stolen-time.md)
 - [Three hundred hosts](three-hundred-hosts.md)
+- [Three hundred hosts again, and where their time goes](three-hundred-hosts-again.md)
 - [A cluster that comes to rest](a-cluster-that-comes-to-rest.md)
 
 ## Tools

@@ -50,7 +50,7 @@ It would have added a third kind of folder to remove about 450 lines. Reconsider
 
 ## The order of writes
 
-A backup could hold only the second of two writes through two gateways, so the owners now [pause for a checkpoint](the-order-of-writes.md).
+A backup could hold only the second of two writes through two gateways, so checkpoints are now [cut at a time](the-order-of-writes.md).
 
 ## Wrong guesses
 

@@ -16,37 +16,48 @@ If no news has reached B, it sees the same in both runs. The checkpoint must hol
 
 | Option | Covers | Its price |
 |---|---|---|
-| Hold acknowledgements until every owner has heard of the checkpoint | Chosen checkpoints | Three rounds of calls, and each owner waits for the slowest twice. A query, or a repeat of the batch, would still show the held rows. |
-| **Log nothing from before the commit until hearing of it** | Chosen checkpoints | Chosen. Two rounds of calls, and each owner resumes by itself. No clock and no record's format is involved. |
-| Commit wait: mark each record with an upper bound of the leader's time, and acknowledge once the lower bound has passed it | Every entry, while the bounds are narrow | Not built, and not measured. See below. |
-| Record enough to find such a pair, and move the cut | None for sure | By the argument above, the records of both runs are the same. It could only call a cut doubtful, and under steady load all are. |
-| Pause every second, and round `--at` and `--before` to such a checkpoint | All restores | Rounding down loses the last second's acknowledged writes. Rounding up includes the `DELETE` that was to be undone. |
+| Log nothing from before the commit until hearing of it | Backups, and rounds while all owners are prompt | Built first, and last in `36308dc8`. Every owner waits for the slowest. One slow owner spoils the pause, so a large cluster would have few exact rounds. |
+| That pause each second, and around each statement's commit | All restores, while all owners are prompt | Not built. It stops all writes ten times as often, and inserts into a table with `UNIQUE` are statements too. A slow host leaves nothing to restore. |
+| Hold the first writes with a new stamp until every owner has heard it | Every entry | Not built. Flushes change the stamp many times a second, and a dead owner would stop all writes until its failover. |
+| Choose the cut afterwards, from bounds on each record's time | None for sure | By the argument above, a write that is quicker than the bounds are wide cannot be placed. Under steady load there is one at every cut. |
+| **Commit wait: give each record an upper bound of the leader's time, and show it once the lower bound has passed that** | Every entry, and backups | Chosen. A write lasts at least its own owner's round trip to the leader, and the clocks must run at the same rate, as S9 already needs. |
 
-A commit wait is the only cure for `--at` and `--before`, so that part is open, and not unfixable. It was put off for three reasons:
+## Wrong guesses
 
-- It puts a wait into every write, to order a few restores. The bounds come over two hops where there are deputies, and widen with the probe's age: by 1 ms a second, if each clock may be slewed by 500 parts in a million. That is about as long as a fast sync.
-- Each leader has its own monotonic time, so the marks need terms, and the spans around elections and on lossy links would still be inexact.
-- It changes the probes, the deputies, the Raft entries and the log's records at once.
+The commit wait was first put off for three reasons, and none held.
 
-Until then, such a restore says that it may hold later writes, and `CheckpointOrderTest` has a test that is expected to fail.
+- **"It puts a wait into every write."** The wait runs beside the log's sync, and is usually the shorter. Only the median can feel it.
+- **"It changes the probes and the deputies."** Probes are held, so their round trips say little. The leader makes calls of its own, and only while a checkpoint is wanted.
+- **"Elections and lossy links stay inexact."** The leader knows who has promised which times, so an entry either has an exact cut or is no checkpoint. The bounds come from the quickest of the recent calls in each direction, so loss hardly widens them.
 
 ## Details that mattered
 
-- **The checkpoint relies on what was logged, and not on the pause.** Each owner reports the lowest stamp that it has logged since it paused. So a pause may end by itself, a write may slip past it, and an idle owner spoils nothing.
-- **Writes in the log need not drain.** One that the checkpoint lacks was acknowledged after the question for the log's end, which follows the commit.
-- **A pause of no length goes first.** Otherwise one slow owner would stop all others for 50 ms in each round. As it is, the round goes on without a pause, and is marked inexact. A backup tries again with twice the limit.
-- **The archivist asks for its own commit.** It used to take the next entry, which may be a second away. And a follower's next entry may have committed before the pause, so the change carries the pause's id.
+- **A record's time is capped at the end of the promise.** A first design let it run on and stopped the wait instead. Owners then had to report the times that they had not waited for, and a dead owner could not. With the cap, a record's time is never after its acknowledgement, whatever becomes of the leader.
+- **The log holds whole entries.** Appends share an entry, and a flush takes an entry for applied once its first append is. Holding single appends would have lost the others at the next failover. This was found by reading, before any test.
+- **Rows stay unseen during the wait.** Holding only the acknowledgement would let a reader, or a repeat of the batch, pass the news on early.
+- **Records need no term.** Each spell of sharing begins with a change, so stamps keep a later leader's records out, and any earlier ones were logged before the promise.
+- **An entry without changes is a checkpoint too.** `--before` used to fall back to the last change, whose stamp let later writes in. A cut there would have left out up to a second of acknowledged writes.
+- **Random statements did not catch a cut by stamps alone,** in 6 seeds: they write too seldom. A client that counts through both gateways catches it in the first.
+
+## What is left
+
+- Between an election and the last owner's promise there is no checkpoint, nor between a storage node's start and its promise. `--at` moves on to the next, unless a statement commits in between. Then it is refused, as `--before` that statement is.
+- The calls are spread out to at most 500 a second. With 1,000 storage nodes the wait would be a round trip and 2 to 6 ms. That was not measured. Deputies could pass the time on.
+- If a monotonic clock stops or is slewed by over 0.1%, the bounds soon contradict each other, and the leader warns and begins again. A checkpoint in between is off by the clock's error.
 
 ## Figures
 
-A cluster of 10 processes and one gateway, on three cores of a busy machine. One client wrote single rows in turn, about 150 a second. Each phase lasted 30 s, in the order shown. The archive was in a local folder, and its copying is included.
+A cluster of 10 processes and MinIO, on four cores of a busy machine. One client wrote single rows in turn, about 150 a second, which is where a wait shows most. Each phase lasted 20 s, in the order shown. The archive's copying is included.
 
-| Write latency, ms | Median | p99 | p99.9 | Worst |
-|---|---|---|---|---|
-| Without the archive | 4.1 | 14.6 | 22.6 | 42 |
-| With | 3.5 | 14.5 | 22.8 | 51 |
-| Without | 3.0 | 13.9 | 25.0 | 28 |
-| With | 2.9 | 16.0 | 21.5 | 123 |
+| Write latency, ms | p10 | Median | p99 | p99.9 | Worst |
+|---|---|---|---|---|---|
+| Without the archive | 2.5 | 3.8 | 13.6 | 43 | 127 |
+| With | 2.5 | 3.7 | 13.4 | 39 | 74 |
+| Without | 2.2 | 3.2 | 13.1 | 29 | 54 |
+| With | 2.1 | 3.1 | 13.1 | 46 | 184 |
+| Without | 2.1 | 2.8 | 11.4 | 19 | 88 |
+| With | 2.1 | 2.8 | 11.4 | 28 | 143 |
 
-The 123 ms may have been a pause that ran to its limit. Both rounds that were restored were exact, and ten backups took 0.3 to 1.1 s each.
-The reference load and large clusters were not run. The more owners there are, the likelier one is to spoil a pause.
+With the pause, on another day, the p99 had been 14.5 and 16.0 ms with the archive, and 14.6 and 13.9 without.
+
+In the simulator, 730 checkpoints drawn from 30 seeds of random statements and faults each held exactly what had been acknowledged before its cut, and at most each client's next write.

@@ -189,6 +189,7 @@ These are roughly in order of time. For the present design, start with [the cost
 - [Work goes to the rows](work-at-the-rows.md)
 - [Windows and a farm's percentiles on their owners](windows-on-owners.md)
 - [Time-weighted aggregates](time-weighted-aggregates.md)
+- [A longest gap](a-longest-gap.md)
 - [Sorting more rows than a gateway holds](sorting-in-parts.md)
 - [PostgreSQL's types in expressions](postgres-types.md)
 - [Checking SQL against PostgreSQL, and what its clients needed](postgres-clients.md)

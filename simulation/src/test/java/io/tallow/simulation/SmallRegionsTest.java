@@ -50,6 +50,36 @@ final class SmallRegionsTest {
     }
   }
 
+  @Test
+  void aDatabaseWithManyTablesSpreadsFurtherOnesWithOneRegionEach() {
+    stage.stopLoad();
+    stage.await(client.sql("metrics", "CREATE DATABASE metrics"));
+    for (int table = 0; table < 200; table++) {
+      assertThat(stage.await(client.write("metrics", "m" + table + " v=1i 1")).status())
+          .isEqualTo(204);
+    }
+    stage.await(client.sql("metrics", "CREATE TABLE big (time TIMESTAMP) WITH (regions = 3)"));
+
+    assertThat(regionsOf("m63")).hasSizeGreaterThan(1);
+    assertThat(regionsOf("big")).hasSize(3);
+    List<Region> later =
+        IntStream.range(64, 200)
+            .mapToObj(table -> regionsOf("m" + table))
+            .flatMap(List::stream)
+            .toList();
+    assertThat(later).hasSize(200 - 64);
+    // They are all of one group, which may fill a node only a little past the average.
+    var regions = stage.state().regions();
+    assertThat(later.stream().map(region -> regions.countOwnedBy(region.lease())))
+        .allMatch(count -> count < 1.5 * regions.countOwned() / regions.countOwners());
+  }
+
+  private List<Region> regionsOf(String table) {
+    var catalog = stage.state().catalog();
+    long id = catalog.findTable(catalog.database("metrics").id(), table).id();
+    return stage.state().regions().ofTable(id);
+  }
+
   private AtomicInteger countLogReads() {
     var calls = new AtomicInteger();
     stage

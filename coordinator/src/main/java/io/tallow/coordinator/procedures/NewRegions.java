@@ -25,6 +25,12 @@ final class NewRegions {
   /** A larger table splits as it grows, or states its own count. */
   private static final int MOST_BY_DEFAULT = 4;
 
+  /**
+   * So many tables spread their database over the nodes, and further ones start with one region.
+   * Each region is flushed every few minutes however little it takes, which is most of their cost.
+   */
+  private static final int MANY_TABLES = 64;
+
   private NewRegions() {}
 
   /** The count is 0 for the database's default. */
@@ -40,6 +46,9 @@ final class NewRegions {
     }
     if (context.config().defaultRegions() > 0) {
       return context.config().defaultRegions();
+    }
+    if (context.catalog().countTablesOf(database.id()) >= MANY_TABLES) {
+      return 1;
     }
     // A power of two, so that the ranges of tables made at different cluster sizes still nest.
     int nodes = context.state().nodes(Role.STORAGE).size();

@@ -16,6 +16,20 @@ A span now also counts its covered nanoseconds. `coverage` is the sum that the m
 
 Only the chosen options were built.
 
+## Cost
+
+One process on nine cores of a very busy machine, with 6.1 million rows of 2,000 turbines, a quarter of which have no outages. The forms were sent in turn. Each figure is the median of three rounds' medians, in ms, with their range.
+
+| Integral over | 0.5.1 | Plain | With `max_gap` | With `coverage` too |
+|---|---|---|---|---|
+| One turbine, 50 minutes | 3.4 (3.1-3.7) | 2.6 (2.4-2.6) | 2.7 (2.6-2.9) | 2.7 (2.7-3.0) |
+| A farm, by minute | 8.5 (8.2-8.6) | 7.5 (7.5-7.6) | 7.7 (7.7-7.8) | 7.9 (7.9-8.0) |
+| The fleet | 40 (39-43) | 46 (38-47) | 41 (39-45) | 43 (40-45) |
+| A farm's grouped subquery, on the gateway | 225 (218-242) | 226 (226-238) | 286 (272-360) | 278 (228-421) |
+| The fleet's last minute, with a filter that no earlier row passes | 42 (39-43) | 26 (18-27) | 14 (12-19) | 17 (13-18) |
+
+The gateway's row is a quarter slower with `max_gap`. It was not profiled, and a plain `sum` took between 27 and 126 ms in the same rounds.
+
 ## Checks
 
 `PlainSignal` goes through a series step by step, and is the reference of all these checks but the last. Each was run against planted faults:

@@ -75,6 +75,9 @@ Two changes lie between the columns:
 - **The time of a last value.** `last()` shows its row's time, and `max(time) FILTER (WHERE x IS NOT NULL)` read every row. The state of LAST already holds that time, so the gateway now reads it there. By itself that took the fleet's last values from 41 ms to 5.0, under a profiler. SQL's form gains too.
 - **Kept plans.** Planning took five times the processor time of SQL's templates, with no single hot spot. A plan of one scan now serves the same statement with another `WHERE`. Together with spelling a series' fixed parts once, that took the smallest panel from 1.49 times SQL's to between 1.19 and 1.26.
 
+Later, four small changes went in together: no stream to find the time column, no regular expression for a date, one object for "no limit", and a reply's array sized from its first rows. In one run on four reserved cores each, one turbine's last value went from 1.22 times SQL's to 1.15, and its rows from 1.20 to 1.13. The second run also warmed up for longer, so the gain is not the changes' alone.
+The fleet's last values stayed at 1.34 and 1.36, which misses the aim of 1.2.
+
 ## What exactness costs
 
 Neither was timed.

@@ -55,11 +55,22 @@ One process with 3 GB, 2,000 tables of one region and 20 rows each, and a mock o
 | The mock, at first | 35 s | 88 s |
 | The mock, with objects' sizes, 16 rebuilds at once in place of 8, and a shared check of the folder | 22 s | 35 s |
 
+5,000 tables of one region and 20 rows each, in a cluster of 10 processes with a local MinIO. Each row is one cluster's next backup and restore. The last follows an order to flush, which was answered with a 503 but left two objects a table.
+
+| | Nine cores of their own | Four cores of a busy machine |
+|---|---|---|
+| The first, on cold code | 23.6 s, 16.5 s | 58 s, 28 s |
+| The second | 17.2 s, 15.2 s | 33 s, 30 s |
+| Flushed | 18.7 s, 12.0 s | 32 s, 18 s |
+
+The time goes to some 15,000 requests each way. In a profile, the S3 client had 56% of the Java samples on the leader and on a storage node, and MinIO used about a quarter of all processor time.
+Packing tables and objects would remove most requests. It was not built, since release 0.5.1 could then no longer restore such a backup.
+
 ## What remains
 
 - Small objects are not packed, so a small region costs two requests each way and its table one more. A node makes 16 requests to one folder at a time.
 - The leader sends a request for each region, with its schema, and holds the list of all objects in memory.
-- Rebuilds and copies do not draw on the `BackgroundBudget`. What a backup adds to the p99 at the reference load is not measured, and neither are 5,000 tables on a quiet machine.
+- Rebuilds and copies do not draw on the `BackgroundBudget`. What a backup adds to the p99 at the reference load is not measured.
 - A pin covers a whole disk node, and all databases on it.
 - A backup waits while a table of it is refused, or lacks rows, after an accepted loss.
 - When version 5 goes, delete `Backup.Copy`, `Backup.WriteSchemas`, `BackupCut`, `BackupCuts`, `BackupContents`, `RowsForBackups`, `BackupHold`, `OwedRows`, `RegionRequest.Export`, and the hints `passesOverFrom`, `unreadFrom` and `passedOverAt`. Stored procedures at those steps must then begin again as checkpoints.

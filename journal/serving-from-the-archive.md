@@ -68,7 +68,7 @@ That history was four minutes long, so the run times the regions and their logs.
 With real clusters and MinIO, five hand-overs amid statements and a killed storage node took 9 to 13 s. The two whose attached copies were compared had every acknowledged write.
 The attached database then took 60 random statements in all, amid splits and killed nodes, and equalled a copied twin after each. With the bucket cut off, writes, a flush and a last-hour query went on.
 
-A backup of 5,000 small unflushed tables to MinIO took 84 s, on three cores that other work kept full. It was not repeated on quiet ones.
+A backup of 5,000 small unflushed tables to MinIO took 84 s, on three cores that other work kept full. On [nine quiet ones](backups-of-one-checkpoint.md) it takes about 20 s.
 
 ## What remains
 

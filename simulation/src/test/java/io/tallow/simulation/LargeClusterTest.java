@@ -90,25 +90,6 @@ final class LargeClusterTest {
   }
 
   @Test
-  void nodesThatRestartInTurnLeaveNoneHeirToTooMany() {
-    growTo(12);
-    stage.await(stage.change(Stage.createTable("wide", 900)));
-    for (int i = 0; i < 4; i++) {
-      stage.world.runFor(Duration.ofSeconds(15));
-      stage.killForAWhile(stage.owner(stage.regions("wide").get(i)), Duration.ofSeconds(5));
-    }
-    stage.world.runFor(Duration.ofSeconds(60));
-
-    var regions = stage.state().regions();
-    int average = regions.countOwned() / 12;
-    assertThat(regions.heirs().stream().map(regions::countLeftTo))
-        .allMatch(count -> count <= 1.25 * average + 10);
-    List<Long> settled = stage.regions("wide").stream().map(Region::heir).toList();
-    stage.world.runFor(Duration.ofSeconds(30));
-    assertThat(stage.regions("wide").stream().map(Region::heir)).isEqualTo(settled);
-  }
-
-  @Test
   void gatewaysAreSentOnlyTheColumnsThatChanged() {
     AlterAction[] many =
         IntStream.range(0, 50)

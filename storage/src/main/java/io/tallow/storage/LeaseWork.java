@@ -81,10 +81,6 @@ final class LeaseWork {
     return lease;
   }
 
-  int countRegions() {
-    return regions.all().size();
-  }
-
   long millisToDisks() {
     return logTimer.poll();
   }

@@ -9,7 +9,6 @@ import io.tallow.model.version.VersionRange;
 import io.tallow.storage.config.StorageConfig;
 import io.tallow.storage.heir.Follower;
 import io.tallow.storage.heir.Inheritances;
-import io.tallow.storage.heir.Loan;
 import io.tallow.storage.region.OpenHeir;
 import io.tallow.storage.region.ReplayMemory;
 import io.tallow.storage.region.Services;
@@ -80,16 +79,9 @@ public final class StorageNode {
                 log,
                 background,
                 () -> config.unflushedLimit() - engine.memtableBytes(),
-                new Loan(this::mostLentToHeirs, engine::displaceCaches),
                 this::openAsHeir),
             new ConfirmedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);
-  }
-
-  /** The loan is for large regions' rows. Very many regions displace the caches by themselves. */
-  private long mostLentToHeirs() {
-    int regions = services.inheritances().count() + (tenure == null ? 0 : tenure.countRegions());
-    return Math.max(0, services.config().loanLimit() - regions * StorageConfig.BYTES_PER_REGION);
   }
 
   private CompletableFuture<Follower> openAsHeir(

@@ -13,17 +13,13 @@ import java.util.function.Supplier;
  *
  * <p>Orders leave in <em>volleys</em>. A full volley is followed by a ping, whose answer is its
  * receipt, and the next volley waits for that. The orders' own replies would not do, since an owner
- * holds them back while regions open. After a prompt receipt the next volley is as large as the
- * path would carry in time, and at least double. A late one halves it. A trickle fills no volley,
- * and so costs no ping.
+ * holds them back while regions open. A prompt receipt doubles the next volley, and a late one
+ * halves it. A trickle fills no volley, and so costs no ping.
  */
 final class OrderPace {
   private static final long FIRST_BYTES = 64 << 10;
   private static final long FEWEST_BYTES = 16 << 10;
   private static final long MOST_BYTES = 8 << 20;
-
-  /** A failover waits for each receipt, and its orders are some tens of first volleys. */
-  private static final int MOST_GROWTH = 8;
 
   /** A volley that takes longer to fill is a trickle. */
   private static final long VOLLEY_NANOS = Duration.ofMillis(500).toNanos();
@@ -124,8 +120,7 @@ final class OrderPace {
       if (queuedTicks > lateTicks) {
         volleyBytes = Math.max(FEWEST_BYTES, volleyBytes / 2);
       } else if (queuedTicks <= lateTicks / 3) {
-        long growth = Math.clamp(lateTicks / (ticks + 1), 2, MOST_GROWTH);
-        volleyBytes = Math.min(MOST_BYTES, volleyBytes * growth);
+        volleyBytes = Math.min(MOST_BYTES, volleyBytes * 2);
       }
       awaitsReceipt = false;
       sentBytes = 0;

@@ -44,11 +44,6 @@ public record StorageConfig(
     return unflushedLimit + unflushedLimit * REPLAYED_PARTS / UNFLUSHED_PARTS;
   }
 
-  /** Returns what the node may borrow from its caches as an heir. */
-  public long loanLimit() {
-    return Math.min(unflushedLimit / 3, HeapShare.PAGES.of(heap) / 2);
-  }
-
   /** Returns the room for rows that are yet to be passed on to heirs. */
   public long untoldLimit() {
     return unflushedLimit * UNTOLD_PARTS / UNFLUSHED_PARTS;

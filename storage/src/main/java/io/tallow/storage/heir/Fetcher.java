@@ -134,7 +134,7 @@ final class Fetcher {
   }
 
   private boolean hasRoomForPages(List<ObjectPart> parts) {
-    return memory.hasRoomForPages(parts.stream().mapToInt(ObjectPart::length).sum());
+    return memory.hasRoomForParts(parts.stream().mapToInt(ObjectPart::length).sum());
   }
 
   private CompletableFuture<Boolean> fetch(Inheritance inheritance, List<ObjectPart> parts) {

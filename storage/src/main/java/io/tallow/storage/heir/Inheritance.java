@@ -218,7 +218,7 @@ final class Inheritance {
   void fetched(ObjectPart part, byte[] bytes) {
     if (missing.remove(part)) {
       held.put(part, bytes);
-      charge(part, bytes.length);
+      memory.chargePart(bytes.length);
     }
   }
 
@@ -229,28 +229,17 @@ final class Inheritance {
   private void drop(ObjectPart part) {
     byte[] bytes = held.remove(part);
     if (bytes != null) {
-      charge(part, -bytes.length);
+      memory.chargePart(-bytes.length);
     }
   }
 
-  private void charge(ObjectPart part, long bytes) {
-    if (isReadByOpening(part)) {
-      memory.charge(bytes);
-    } else {
-      memory.chargePages(bytes);
-    }
-  }
-
-  /** Drops the largest part that an opening does not need, and says whether it had any. */
-  boolean dropPages() {
-    ObjectPart largest =
-        held.keySet().stream()
-            .filter(part -> !isReadByOpening(part))
-            .max(Comparator.comparingInt(ObjectPart::length))
-            .orElse(null);
-    if (largest == null) {
+  /** Drops its largest part, and says whether it had any. Manifests and indexes are small. */
+  boolean dropAPart() {
+    if (held.isEmpty()) {
       return false;
     }
+    ObjectPart largest =
+        Collections.max(held.keySet(), Comparator.comparingInt(ObjectPart::length));
     drop(largest);
     missing.add(largest);
     return true;

@@ -46,11 +46,10 @@ public final class Inheritances {
       SharedLog log,
       BackgroundBudget budget,
       LongSupplier spareBytes,
-      Loan loan,
       Follower.Opener opener) {
     this.log = log;
     this.loop = loop;
-    memory = new Allowance(spareBytes, loan);
+    memory = new Allowance(spareBytes);
     fetcher = new Fetcher(loop, objects, log, memory, budget, new Applier(loop, budget, opener));
   }
 
@@ -98,10 +97,6 @@ public final class Inheritances {
     return inheritance == null ? null : inheritance.takeFollower();
   }
 
-  public int count() {
-    return byRegion.size();
-  }
-
   public void countOpening(boolean isTakeover) {
     takeovers += isTakeover ? 1 : 0;
   }
@@ -140,20 +135,16 @@ public final class Inheritances {
    * region serves, so all regions lose pages before any loses its log.
    */
   public void giveWay() {
-    if (memory.isExceeded()) {
-      shrink();
+    if (!memory.isExceeded()) {
+      return;
     }
-    memory.settleLoan();
-  }
-
-  private void shrink() {
     for (boolean anyDropped = true; anyDropped; ) {
       anyDropped = false;
       for (Inheritance each : byRegion.values()) {
-        anyDropped |= !memory.hasRoomForPages(0) && each.dropPages();
+        anyDropped |= !memory.hasRoomForParts(0) && each.dropAPart();
       }
     }
-    dropOldestWhile(_ -> !memory.hasRoomFor(0));
+    dropOldestWhile(_ -> !memory.hasRoomForParts(0));
   }
 
   private void dropOldestWhile(Predicate<Inheritance> unwanted) {

@@ -47,7 +47,6 @@ final class ApplierTest implements Follower {
             null,
             new BackgroundBudget(loop),
             () -> 1 << 24,
-            new Loan(() -> 0, _ -> {}),
             (_, _, _) -> completedFuture(this));
     var origin = new Briefing.Origin(KeyRange.ALL, 1, null, 0);
     var hot =

@@ -29,19 +29,10 @@ final class InheritancesTest implements ObjectStore {
 
   private final World world = new World(1);
   private long spareBytes = 1 << 20;
-  private long mostLent;
-  private long lent;
   private int reads;
   private final Loop loop = world.machine("heir").boot().loop();
   private final Inheritances inheritances =
-      new Inheritances(
-          loop,
-          this,
-          null,
-          new BackgroundBudget(loop),
-          () -> spareBytes,
-          new Loan(() -> mostLent, bytes -> lent += bytes),
-          null);
+      new Inheritances(loop, this, null, new BackgroundBudget(loop), () -> spareBytes, null);
 
   @Test
   void neighbouringPartsComeInOneReadAndOnlyOnce() {
@@ -106,25 +97,6 @@ final class InheritancesTest implements ObjectStore {
     assertThat(heldBytes()).isLessThan((double) spareBytes);
     assertThat(inheritances.read(7, new LogSpan(1, 0, 1, List.of()), 1000).join().payloads())
         .hasSize(1);
-  }
-
-  @Test
-  void logsBorrowFromTheCachesButPagesDoNot() {
-    mostLent = 4 << 20;
-    inheritances.start();
-    var rows = new Briefing.Rows(1, 0, 1, new long[] {0}, List.of(new byte[5 << 19]));
-    for (long region : List.of(7L, 8L)) {
-      inheritances.brief(
-          new Brief(List.of(new Briefing(region, FLUSHED, null, List.of(rows))), false));
-    }
-    brief(7, PAGE);
-
-    assertThat(heldBytes()).isBetween(2.5 * (1 << 20), 2.6 * (1 << 20));
-    assertThat(inheritances.partsOf(7)).isEmpty();
-    assertThat(lent).isEqualTo(2 << 20);
-
-    world.runFor(Duration.ofSeconds(20));
-    assertThat(lent).isZero();
   }
 
   @Test

@@ -18,7 +18,7 @@ final class LogExcerptsTest {
   private static final int ENTRIES = 40;
   private static final int EPOCH = 2;
 
-  private final Allowance memory = new Allowance(() -> 1 << 20, new Loan(() -> 0, _ -> {}));
+  private final Allowance memory = new Allowance(() -> 1 << 20);
 
   /** Each batch is its epoch, its entry and its place in that entry. */
   private record Disks(int[] batchesInEntry) implements SharedLog {

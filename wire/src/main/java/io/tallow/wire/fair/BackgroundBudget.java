@@ -22,12 +22,6 @@ import java.util.Map;
 public final class BackgroundBudget {
   private static final Duration PERIOD = Duration.ofMillis(250);
 
-  /** Every node always has heirs' work, and the host's load is dear to read. */
-  private static final Duration PERIOD_FOR_HEIRS = Duration.ofSeconds(1);
-
-  /** Longer waits beside idle cores have another cause, such as a quota that nodes share. */
-  private static final double MOST_CROWDING_BY_BURSTS = 4;
-
   /** A node without requests counts as a small one with its usual load. */
   private static final double LEAST_USE = 0.05;
 
@@ -48,7 +42,7 @@ public final class BackgroundBudget {
   public BackgroundBudget(Loop loop) {
     this.loop = loop;
     gauge = new CoreGauge(loop, PERIOD);
-    otherLoadAt = loop.nanoTime() - PERIOD_FOR_HEIRS.toNanos();
+    otherLoadAt = loop.nanoTime() - PERIOD.toNanos();
   }
 
   /** Whether the host is below its peak. */
@@ -117,33 +111,18 @@ public final class BackgroundBudget {
   }
 
   /**
-   * A large scan's own workers make the loop wait, so it answers only for the crowding that the
-   * other load would cause alone. Requests that come in bursts make the loop wait too, and heirs
-   * can use the idle time between those.
+   * A large scan's own workers make the loop wait. So it answers only for the crowding that the
+   * other load would cause alone, which is that of a queue: about 1 if it takes 70% of the cores.
    */
   private double crowding(Background kind) {
-    double measured = gauge.crowding();
-    if (kind == Background.LARGE_SCAN) {
-      return Math.min(measured, crowdingAt(otherLoad(PERIOD)));
+    if (kind != Background.LARGE_SCAN) {
+      return gauge.crowding();
     }
-    if (kind == Background.HEIR) {
-      double load = otherLoad(PERIOD_FOR_HEIRS) + gauge.shareOf(gauge.lately().usedNanos());
-      return Math.clamp(crowdingAt(load), measured / MOST_CROWDING_BY_BURSTS, measured);
-    }
-    return measured;
-  }
-
-  /** That of a queue with even arrivals: about 1 if the load takes 70% of the cores. */
-  private static double crowdingAt(double load) {
-    return load < 1 ? load * load / (1 - load * load) : Double.POSITIVE_INFINITY;
-  }
-
-  private double otherLoad(Duration period) {
-    if (loop.nanoTime() - otherLoadAt >= period.toNanos()) {
+    if (loop.nanoTime() - otherLoadAt >= PERIOD.toNanos()) {
       otherLoad = loop.loadBesideWorkers();
       otherLoadAt = loop.nanoTime();
     }
-    return otherLoad;
+    return Math.min(gauge.crowding(), Math.pow(otherLoad, 2) / (1 - Math.pow(otherLoad, 2)));
   }
 
   private double portion(Background kind) {

@@ -8,8 +8,6 @@ import io.tallow.wire.simulated.Cores;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
-import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +19,7 @@ class BackgroundBudgetTest {
 
   private final World world = new World(1);
   private final Cores cores = new Cores(world, 1);
-  private final Loop loop = boot("storage");
+  private final Loop loop = boot();
   private final BackgroundBudget budget = new BackgroundBudget(loop);
 
   @ParameterizedTest
@@ -58,10 +56,10 @@ class BackgroundBudgetTest {
     serveForASecond();
     double alone = budget.claim(Background.WARMING);
 
-    double repair = budget.claim(Background.REPAIR);
+    double heir = budget.claim(Background.HEIR);
     double warming = budget.claim(Background.WARMING);
-    assertThat(repair / warming).isCloseTo(2, within(0.1));
-    assertThat(repair + warming).isCloseTo(alone, within(alone / 10));
+    assertThat(heir / warming).isCloseTo(2, within(0.1));
+    assertThat(heir + warming).isCloseTo(alone, within(alone / 10));
 
     serveForASecond();
     assertThat(budget.claim(Background.WARMING)).isCloseTo(alone, within(alone / 10));
@@ -84,30 +82,6 @@ class BackgroundBudgetTest {
     assertThat(budget.claim(Background.LARGE_SCAN)).isGreaterThan(0.75);
   }
 
-  @Test
-  void heirsUseTheIdleTimeBetweenBursts() {
-    burstWithNeighbours(2, 20_000_000);
-
-    assertThat(budget.hasIdleCores()).isFalse();
-    assertThat(budget.claim(Background.HEIR)).isGreaterThan(0.25);
-  }
-
-  @Test
-  void heirsRestIfTheNeighboursLeaveNoIdleTime() {
-    burstWithNeighbours(2, 480_000_000);
-
-    assertThat(budget.claim(Background.HEIR)).isLessThan(0.05);
-  }
-
-  private void burstWithNeighbours(int count, long nanosEach) {
-    List<Loop> neighbours = IntStream.range(0, count).mapToObj(i -> boot("other-" + i)).toList();
-    for (int second = 0; second < 3; second++) {
-      budget.claim(Background.HEIR);
-      neighbours.forEach(each -> each.execute(() -> world.spend("requests", nanosEach)));
-      serveForASecond();
-    }
-  }
-
   private void scanForASecond() {
     loop.workers().execute(() -> world.spend("scan", 900_000_000));
     world.runFor(Duration.ofMillis(1));
@@ -119,8 +93,8 @@ class BackgroundBudgetTest {
     world.runFor(Duration.ofSeconds(1));
   }
 
-  private Loop boot(String name) {
-    Machine machine = world.machine(name);
+  private Loop boot() {
+    Machine machine = world.machine("storage");
     machine.runOn(cores);
     Loop booted = machine.boot().loop();
     machine.warmUp();

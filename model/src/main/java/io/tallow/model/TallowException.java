@@ -36,6 +36,13 @@ public final class TallowException extends RuntimeException {
         : new TallowException(ErrorCode.INTERNAL, cause.toString());
   }
 
+  /** The error for a user who asks for a feature that is not on yet. */
+  public static TallowException needsLaterVersion(String what) {
+    return new TallowException(
+        ErrorCode.NOT_SUPPORTED,
+        what + " needs a later cluster version; run `tallow cluster version --turn-on` first");
+  }
+
   /** Strips the wrappers that dependent futures put around a failure. */
   public static Throwable unwrap(Throwable failure) {
     Throwable cause = failure.getCause();

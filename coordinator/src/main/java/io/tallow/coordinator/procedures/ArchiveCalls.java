@@ -1,6 +1,7 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Node;
+import io.tallow.model.TallowException;
 import io.tallow.model.version.Feature;
 import io.tallow.wire.ArchiveState;
 import io.tallow.wire.Archived;
@@ -59,7 +60,7 @@ public record ArchiveCalls(Context context) {
 
   private <R> CompletableFuture<R> ask(ArchivistRequest<R> request) {
     if (!Feature.ARCHIVE.isOn(context.state().version())) {
-      throw Feature.refusal("an archive");
+      throw TallowException.needsLaterVersion("an archive");
     }
     return context.environment().network().call(helpers().getFirst().address(), request, LIMIT);
   }

@@ -198,7 +198,7 @@ public final class Router {
     return ask(new AdminRequest.RaiseVersion(VersionRange.OF_THIS_BUILD.oldest()), PATIENCE)
         .thenAccept(report -> {
           if (!feature.isOn(report.version())) {
-            throw Feature.refusal(what);
+            throw TallowException.needsLaterVersion(what);
           }
           coordinator.learnVersion(report.version());
         });

@@ -1,8 +1,5 @@
 package io.tallow.model.version;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
-
 /**
  * What a cluster does only from some version on. Until an operator turns that version on, nodes of
  * the release before may run, and must understand all that is sent and stored.
@@ -53,13 +50,6 @@ public enum Feature {
 
   Feature(int since) {
     this.since = since;
-  }
-
-  /** The error for a user who asks for a feature that is not on yet. */
-  public static TallowException refusal(String what) {
-    return new TallowException(
-        ErrorCode.NOT_SUPPORTED,
-        what + " needs a later cluster version; run `tallow cluster version --turn-on` first");
   }
 
   public boolean isOn(int clusterVersion) {

@@ -237,7 +237,7 @@ public final class Tables {
   public void require(Feature feature, String what) {
     if (!backend.isOn(feature)) {
       requireFresh();
-      throw Feature.refusal(what);
+      throw TallowException.needsLaterVersion(what);
     }
   }
 

@@ -147,7 +147,9 @@ public final class Housekeeper {
     policy.reclaimFlushedRows();
     pace.renew();
     flusher.survey();
-    compactor.startNext();
+    if (!services.background().isInLull()) {
+      compactor.startNext();
+    }
     warmer.startNext();
   }
 

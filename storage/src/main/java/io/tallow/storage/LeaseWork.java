@@ -153,12 +153,6 @@ final class LeaseWork {
       case StorageRequest.ApplyRegions command -> {
         requireLease(command.lease());
         log.learn(command.log());
-        for (var spec : command.specs()) {
-          var target = new StorageRequest.Target(spec.regionId(), spec.epoch(), 0, 0);
-          if (!spec.replay().isEmpty() && regions.find(target) == null) {
-            background.noteTakeover();
-          }
-        }
         yield regions.apply(command);
       }
     };

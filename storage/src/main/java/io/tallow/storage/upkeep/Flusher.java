@@ -103,7 +103,7 @@ final class Flusher {
       if (!watched.containsKey(region)) {
         watched.put(region, new Unflushed(region));
       }
-      if (policy.isUrgent(region) && !mayPause()) {
+      if (policy.isUrgent(region)) {
         pace.hurry();
         if (running < services.config().parallelRewrites()) {
           wake();
@@ -161,16 +161,8 @@ final class Flusher {
     return needed;
   }
 
-  private boolean mayPause() {
-    return services.background().isInLull()
-        && services.engine().memtableBytes() < services.config().unflushedLimit() / 16 * 11;
-  }
-
   private void startDue() {
     long now = services.loop().nanoTime();
-    if (mayPause()) {
-      return;
-    }
     while (!stopped && running < services.config().parallelRewrites() && !due.isEmpty()) {
       Unflushed next = due.remove();
       if (next.isDue(now) && (policy.isUrgent(next.region) || takeTurn(next, now))) {

@@ -147,9 +147,7 @@ public final class Housekeeper {
     policy.reclaimFlushedRows();
     pace.renew();
     flusher.survey();
-    if (!services.background().isInLull()) {
-      compactor.startNext();
-    }
+    compactor.startNext();
     warmer.startNext();
   }
 

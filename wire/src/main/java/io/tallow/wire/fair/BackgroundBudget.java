@@ -33,7 +33,6 @@ public final class BackgroundBudget {
   private final Map<Background, Long> wantsTimeUntil = new EnumMap<>(Background.class);
   private double otherLoad;
   private long otherLoadAt;
-  private long lullUntil = Long.MIN_VALUE / 2;
 
   // Workers ask about the turns of large scans, and get the share that the last live request found.
   private volatile boolean hasLargeScan;
@@ -46,15 +45,6 @@ public final class BackgroundBudget {
     otherLoadAt = loop.nanoTime() - PERIOD.toNanos();
   }
 
-  /** Background work pauses while the requests that waited for a failover are served. */
-  public void noteTakeover() {
-    lullUntil = loop.nanoTime() + Duration.ofSeconds(2).toNanos();
-  }
-
-  public boolean isInLull() {
-    return lullUntil - loop.nanoTime() > 0;
-  }
-
   /** Whether the host is below its peak. */
   public boolean hasIdleCores() {
     return gauge.crowding() < 1;
@@ -63,13 +53,12 @@ public final class BackgroundBudget {
   /** Notes that a kind wants time, and gives the share of the time in which it may work. */
   public double claim(Background kind) {
     wantsTimeUntil.merge(kind, loop.nanoTime() + PERIOD.toNanos(), Math::max);
-    return isInLull() && kind != Background.LARGE_SCAN ? 0 : share(kind);
+    return share(kind);
   }
 
   /** How long to rest after a step of this length. */
   public Duration restAfter(Background kind, long nanos) {
     Duration rest = rest(kind, nanos, share(kind));
-    rest = Duration.ofNanos(Math.max(rest.toNanos(), lullUntil - loop.nanoTime()));
     wantsTimeUntil.put(kind, loop.nanoTime() + rest.plus(PERIOD).toNanos());
     return rest;
   }
@@ -80,9 +69,6 @@ public final class BackgroundBudget {
    * they can spare, however long the rest after the step is.
    */
   public double restWithinSteps() {
-    if (isInLull()) {
-      return MOST_REST_WITHIN_STEPS;
-    }
     return Math.min(
         MOST_REST_WITHIN_STEPS, REST_WITHIN_STEPS_AT_PEAK * Math.pow(gauge.crowding(), 2));
   }

@@ -80,6 +80,7 @@ Three kinds of resolution were wrong before they left: by a definition that had 
 | Ask the other gateways of the line, and the coordinators only if one is silent or has another definition | Chosen. Only those gateways can have raised the alarm. |
 
 The price is that resolutions wait, and the alert shows as failing, while the coordinators and a gateway of the line are away together. The asker cannot tell that from being cut off from both, while they run a new definition.
+Runs were first compared by the clock. After it jumped back, each gateway objected to the other for good, which `LoneHostModelTest` caught. They are now compared by their age.
 The checks used to come before the run's new alarms were raised. They now come after, so a slow history delays no alarm.
 
 ## Delayed resolutions have no fix
@@ -115,3 +116,12 @@ The code was still warming up, so each pause is compared with the mean of its ne
 Running each alert on one gateway would halve it, but a host's death would then delay alarms by the 2.5 s that a standby waits.
 
 In one run of `tallow check alarms` on those cores, with a period of 1 s, the slowest of 388 alarms took 1.00 s from its row's acknowledgement while a host was killed, paused or cut off. With both evaluators and all coordinators dead it took 3.74 s.
+
+With orphans, stalls and second opinions, the same runs were made on a machine that other work overloaded, with the nodes on nine cores of their own:
+
+| Alerts | On | Off | On | Off | On | Off | On |
+|---|---|---|---|---|---|---|---|
+| Busy cores | 2.44 | 1.25 | 1.99 | 1.20 | 1.71 | 1.01 | 1.63 |
+
+That is 0.97 cores while the code was cold, and then 0.65 and 0.66. The older code was not timed beside it, so the difference may be the machine's.
+While a host failed, the slowest of 389 alarms took 1.50 s with a period of 1 s, and the slowest of 590 took 4.97 s with a period of 5 s. With both evaluators and all coordinators dead they took 3.90 s and 5.00 s.

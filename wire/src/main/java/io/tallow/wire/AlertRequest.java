@@ -24,17 +24,17 @@ public sealed interface AlertRequest<R> extends Request<R> {
    * Asked of the others in an alert's line by a gateway that is about to end alarms (S31).
    *
    * @param catalogIndex the asker's, in which the alert is so defined
-   * @param runTime that of the run which lacks the keys
+   * @param runAgeNanos how long ago the run began that lacks the keys
    */
   @Since(6)
-  record MayEnd(Alert alert, long catalogIndex, long runTime, List<String> keys)
+  record MayEnd(Alert alert, long catalogIndex, long runAgeNanos, List<String> keys)
       implements AlertRequest<Objections> {}
 
   /**
    * The answer.
    *
    * @param doubtsDefinition whether it has a later definition, or no catalog at all
-   * @param foundKeys those that it has found in a run that was no earlier
+   * @param foundKeys those that it has found in a later run
    */
   @Since(6)
   record Objections(String gateway, boolean doubtsDefinition, List<String> foundKeys) {}

@@ -86,8 +86,8 @@ final class Alarms {
     /** One from the history has been raised by another gateway. */
     boolean isInherited;
 
-    /** The time of the latest run that had its row. */
-    long foundAt = Long.MIN_VALUE;
+    /** In monotonic time, since clocks jump: the start of the latest run that had its row. */
+    @Nullable Long foundAt;
 
     /** In monotonic time: until when a resolution that is still on its way may end it. */
     long exposedUntil = now();
@@ -134,11 +134,11 @@ final class Alarms {
    * Takes rows that a run has found: their details by their keys. If some have no room, it throws
    * after it has taken the others.
    */
-  void found(Map<String, String> rows, long time, long forNanos) {
+  void found(Map<String, String> rows, long time, long began, long forNanos) {
     TallowException refusal = null;
     for (Map.Entry<String, String> row : rows.entrySet()) {
       try {
-        found(row.getKey(), row.getValue(), time, forNanos);
+        found(row.getKey(), row.getValue(), time, began, forNanos);
       } catch (TallowException full) {
         refusal = full;
       }
@@ -148,7 +148,7 @@ final class Alarms {
     }
   }
 
-  private void found(String key, String details, long time, long forNanos) {
+  private void found(String key, String details, long time, long began, long forNanos) {
     Alarm alarm = byKey.get(key);
     if (alarm != null && alarm.state == History.State.RESOLVED) {
       if (setting.notifier().anyHas(alarm.resolved)) {
@@ -166,7 +166,7 @@ final class Alarms {
     }
     alarm.doubted = false;
     alarm.missingSince = null;
-    alarm.foundAt = time;
+    alarm.foundAt = began;
     alarm.exposedUntil = alarm.isEndedElsewhere ? resolutionsLandBy : alarm.exposedUntil;
     alarm.isEndedElsewhere = false;
     alarm.since = Math.min(alarm.since, time);
@@ -211,11 +211,13 @@ final class Alarms {
   /**
    * Hears that another gateway may end these alarms, and gives those that a run has found since.
    */
-  List<String> objectToEnding(List<String> keys, long runTime) {
+  List<String> objectToEnding(List<String> keys, long runAgeNanos) {
     resolutionsLandBy = now() + TRANSIT_NANOS;
     List<String> found = new ArrayList<>();
     for (Alarm alarm : withKeys(keys).toList()) {
-      if (alarm.foundAt >= runTime && alarm.missingSince == null) {
+      if (alarm.foundAt != null
+          && now() - alarm.foundAt < runAgeNanos
+          && alarm.missingSince == null) {
         found.add(alarm.key);
       } else {
         alarm.isEndedElsewhere = true;

@@ -213,7 +213,9 @@ public final class Alerts {
     return new Objections(
         router.self().name(),
         knowsBetter || !router.mirror().isLoaded(),
-        running == null ? List.of() : running.objectToEnding(question.keys(), question.runTime()));
+        running == null
+            ? List.of()
+            : running.objectToEnding(question.keys(), question.runAgeNanos()));
   }
 
   private CompletableFuture<?> answer(Request<?> request) {

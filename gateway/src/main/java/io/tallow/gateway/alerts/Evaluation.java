@@ -213,8 +213,8 @@ final class Evaluation implements History.Follower {
     }
   }
 
-  List<String> objectToEnding(List<String> keys, long runTime) {
-    return alarms.objectToEnding(keys, runTime);
+  List<String> objectToEnding(List<String> keys, long runAgeNanos) {
+    return alarms.objectToEnding(keys, runAgeNanos);
   }
 
   @Nullable AlertState state() {
@@ -283,7 +283,7 @@ final class Evaluation implements History.Follower {
     doubtIfOverdue(run);
     try {
       // Part of a result can raise alarms, though it can end none.
-      alarms.found(run.findings.rows(), run.time, run.definition.rule().forNanos());
+      alarms.found(run.findings.rows(), run.time, run.due, run.definition.rule().forNanos());
     } catch (TallowException full) {
       problem = problem == null ? full : problem;
     }
@@ -328,7 +328,7 @@ final class Evaluation implements History.Follower {
     Set<String> own = new HashSet<>(run.findings.rows().keySet());
     spared = own;
     requireWrites(missing)
-        .thenCompose(_ -> SecondOpinion.ask(router, others, run.definition, run.time, missing))
+        .thenCompose(_ -> SecondOpinion.ask(router, others, run.definition, run.due, missing))
         .whenComplete((foundElsewhere, failure) -> {
           if (spared != own) {
             return;
@@ -368,7 +368,7 @@ final class Evaluation implements History.Follower {
     // One refusal during a failover is nothing to wake anyone for.
     if (failures > 1 || !failure.code().isTemporary()) {
       String key = Labels.write(Map.of("alert", name, "gateway", router.self().name()));
-      ownAlarm.found(Map.of(key, Labels.write(Map.of("error", error))), time, 0);
+      ownAlarm.found(Map.of(key, Labels.write(Map.of("error", error))), time, loop.nanoTime(), 0);
     }
   }
 }

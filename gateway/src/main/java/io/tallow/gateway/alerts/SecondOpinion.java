@@ -30,8 +30,9 @@ final class SecondOpinion {
    * definition, the catalog has that by then.
    */
   static CompletableFuture<List<String>> ask(
-      Router router, List<Evaluator> others, Alert alert, long runTime, List<String> keys) {
-    var question = new MayEnd(alert, router.mirror().current().index(), runTime, keys);
+      Router router, List<Evaluator> others, Alert alert, long runBegan, List<String> keys) {
+    long age = router.loop().nanoTime() - runBegan;
+    var question = new MayEnd(alert, router.mirror().current().index(), age, keys);
     List<CompletableFuture<Objections>> asked =
         others.stream().map(other -> ask(router, other, question)).toList();
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))

@@ -29,8 +29,8 @@ final class PeakTest {
       withExceptions = AssertionError.class)
   void calmsDownWithinAMinuteHoweverBusyItIs() {
     LongStream.of(
-            20208, 20019, 900192, 900111, 900264, 900228, 900027, 900306, 900207, 900012, 501321,
-            40503)
+            900516, 20208, 20019, 900192, 900111, 900264, 900228, 900027, 900306, 900207, 900012,
+            501321, 40503)
         .forEach(seed -> assertThat(new Peak(seed).run().calmAfter()).isLessThanOrEqualTo(60));
   }
 

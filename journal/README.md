@@ -83,6 +83,7 @@ An entry whose design has been replaced names its successor. The stories of sing
 - [Heirs that fit, and killed hosts](heirs-that-fit.md)
 - [Coordinators carry no rows](coordinators-carry-no-rows.md)
 - [Taking over: primers and open heirs](taking-over.md)
+- [The phases of a kill](the-phases-of-a-kill.md)
 
 ## Overload
 

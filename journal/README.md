@@ -51,6 +51,7 @@ An entry whose design has been replaced names its successor. The stories of sing
 - [A rack is a large host](a-rack-is-a-large-host.md)
 - [Upkeep for years of data](upkeep-for-years-of-data.md)
 - [Room for logs](room-for-logs.md)
+- [Logs after restarts](logs-after-restarts.md)
 - [Withdrawing entries that full disks refuse](withdrawing-entries.md)
 - [Repair by urgency](repair-by-urgency.md)
 - [What the tests of a second failure catch](second-failures-under-test.md)
@@ -75,6 +76,7 @@ An entry whose design has been replaced names its successor. The stories of sing
 - [Hedged reads from heirs: safe, useful, and not kept](hedged-reads.md). **Not in the product.**
 - [Rebuilding regions before the verdict](standby-on-suspicion.md). **Superseded** by [Heirs: a cache, not a replica](heirs.md).
 - [Failing over many small regions](many-small-regions.md)
+- [Uneven fleets](uneven-fleets.md)
 - [When the leader's host falls silent](the-leaders-host.md)
 - [Judging hosts by their service](health-is-service.md)
 - [No cure without harm](no-cure-without-harm.md)
@@ -117,6 +119,7 @@ These are roughly in order of time. For the present design, start with [the cost
 - [The cost of a restart](the-cost-of-a-restart.md)
 - [Starting from images](starting-from-images.md)
 - [The full load on sixteen cores](the-full-load-on-sixteen-cores.md)
+- [The tail of small queries](the-tail-of-small-queries.md)
 - [Calm that lasts, moves in groups, and a rack's heirs](short-steps-and-grouped-moves.md). **Its grouped moves are not in the product.**
 
 ## The request path

@@ -64,6 +64,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   final List<Request<?>> asked = new ArrayList<>();
   final Map<ObjectName, byte[]> objects = new TreeMap<>();
   CompletableFuture<Done> disksAnswer = CompletableFuture.completedFuture(Done.DONE);
+  CompletableFuture<Done> objectsAreStored = CompletableFuture.completedFuture(Done.DONE);
   int roomForObjects = Integer.MAX_VALUE;
   Predicate<CommitManifest> acceptsCommit = _ -> true;
   boolean neverAccepted;
@@ -334,7 +335,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
           new TallowException(ErrorCode.UNAVAILABLE, "the disk is full"));
     }
     objects.put(name, bytes);
-    return CompletableFuture.completedFuture(Done.DONE);
+    return objectsAreStored.copy();
   }
 
   @Override

@@ -9,7 +9,9 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.storage.upkeep.Housekeeper;
+import io.tallow.wire.CoordinatorRequest.BeginRewrite;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
+import io.tallow.wire.Done;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
@@ -22,12 +24,15 @@ import io.tallow.wire.StorageRequest.Write;
 import io.tallow.wire.simulated.Cores;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HousekeepingTest {
   private static final int REGIONS = 5000;
@@ -127,6 +132,43 @@ class HousekeepingTest {
       bench.world.runFor(Duration.ofSeconds(second + 1).minusNanos(bench.world.nanoTime() - start));
     }
     return bench.asked(CommitManifest.class);
+  }
+
+  @Test
+  void aBusyRegionTakesWritesAfterAQuickCompaction() {
+    assertThat(writesAfterACompactionBegins(CompletableFuture.completedFuture(Done.DONE)))
+        .containsOnly(Outcome.DONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a region cannot flush while it compacts",
+      withExceptions = AssertionError.class)
+  void aBusyRegionTakesWritesDuringALongCompaction() {
+    assertThat(writesAfterACompactionBegins(new CompletableFuture<>())).containsOnly(Outcome.DONE);
+  }
+
+  private static List<Outcome> writesAfterACompactionBegins(CompletableFuture<Done> itsEnd) {
+    Bench bench = new Bench(8 << 20);
+    bench.serve(10);
+    for (int run = 0; run < 4; run++) {
+      write(bench, Bench.REGION, Bench.schema(1), 1000);
+      bench.flush();
+    }
+    bench.asked.clear();
+    bench.objectsAreStored = itsEnd;
+    bench.world.runFor(Duration.ofSeconds(80));
+    bench.objectsAreStored = CompletableFuture.completedFuture(Done.DONE);
+    if (bench.asked(BeginRewrite.class).isEmpty()) {
+      throw new IllegalStateException("no compaction has begun");
+    }
+
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int second = 0; second < 30; second++) {
+      outcomes.add(write(bench, Bench.REGION, Bench.schema(1), 30_000));
+      bench.world.runFor(Duration.ofSeconds(1));
+    }
+    return outcomes;
   }
 
   @Test

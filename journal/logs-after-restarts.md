@@ -20,3 +20,4 @@ At the end the oldest file was about four minutes old, so nothing of an earlier 
 
 On one node with 120 regions and a fifth of a core, such regions now flush about 60 times a minute, where they flushed 9 times (`HousekeepingTest`). Late flushes still go at only half as many again as the usual rate.
 `PeakTest` passed with it. **Its effect on real processes was not measured,** neither on the logs' size nor on the time until calm.
+One try with both builds at once failed on a machine whose load average was 200: starts took so long that all three coordinators were down together.

@@ -61,7 +61,6 @@ final class Measurements {
   /** Records a request that concerned these farms, from when it should have been sent. */
   void record(String kind, List<Collector> farms, long due, long answered) {
     timeline.record(due, answered);
-    Trace.add(kind, due, answered);
     if (due < recordFrom) {
       return;
     }

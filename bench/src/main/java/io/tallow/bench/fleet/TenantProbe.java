@@ -139,7 +139,7 @@ final class TenantProbe {
         rounds.stream().filter(each -> hour.contains(each.start() / Clock.SECOND)).count();
     var all = new ArrayList<Asked>();
     Future<Reply> acknowledgement =
-        Trace.of("probe write", load.gateways.sendImpatiently(write(regionsByFarm.keySet(), start)));
+        load.gateways.sendImpatiently(write(regionsByFarm.keySet(), start));
     for (Table table : load.fleet.tables()) {
       var query = new TotalsQuery(table, null, 0, Grouping.BY_FARM, Window.HOUR, hour);
       Set<Long> regions = only == null ? Set.of() : idsAmong(only, table);
@@ -193,7 +193,7 @@ final class TenantProbe {
 
   private Asked ask(Query query, List<Collector> farms, Collection<String> madeUp) {
     var question = new Question(load, query, tenant, farms);
-    return new Asked(question, madeUp, Trace.of("probe query", load.gateways.sendImpatiently(question.request())));
+    return new Asked(question, madeUp, load.gateways.sendImpatiently(question.request()));
   }
 
   private void requireEarlierRounds(Rows answer, Collection<String> madeUp, long written)

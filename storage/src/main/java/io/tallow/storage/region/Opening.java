@@ -75,7 +75,7 @@ final class Opening {
     region.opened(store);
     services.inheritances().countOpening(isTakeover);
     new RegionExpiry(region, services.clock()).opened();
-    logger.info(
+    logger.debug(
         "Region {} opened {} in {} ms",
         spec.regionId(),
         isTakeover ? "from its heir" : "afresh",

@@ -278,3 +278,4 @@ These record their own builds. [Performance](../docs/reference/performance.md) h
 - [What the fixes of 0.5.1 cost](what-the-fixes-of-0.5.1-cost.md)
 - [What the first fixes of 0.6.0 cost](what-the-first-fixes-of-0.6.0-cost.md)
 - [Beside the peers, with summaries of chunks](beside-the-peers-with-summaries.md)
+- [Where the time goes](where-the-time-goes.md)

@@ -12,6 +12,7 @@ import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TypeName;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,12 @@ final class Binder {
   private final Clause place;
   private final @Nullable Grouping grouping;
   private final String clause;
+  private int depth;
+
+  /** The operators inside the present expression that came to a constant. */
+  private @Nullable IdentityHashMap<Syntax, Computed> computed;
+
+  private record Computed(Constant value, long work) {}
 
   /** Binds a clause that allows neither aggregates nor subqueries. */
   Binder(Context context, Relation relation, String clause) {
@@ -75,7 +82,7 @@ final class Binder {
           case Syntax.Numeral numeral -> number(numeral);
           case Syntax.Untyped _, Syntax.Parameter _ -> Literals.bind(this, syntax, null);
           case Syntax.Cast cast -> Casts.bind(this, cast);
-          case Syntax.Operator operator -> new Operators(this).bind(operator);
+          case Syntax.Operator operator -> operator(operator);
           case Syntax.Call call -> {
             Expression special = place.special(this, call, clause);
             yield special == null ? new Functions(this, call).bind() : special;
@@ -98,6 +105,34 @@ final class Binder {
         };
     context.charge(bound, 0);
     return bound;
+  }
+
+  /**
+   * The parser repeats operands, as of BETWEEN, so each nesting would double the computing of a
+   * constant. A repeat is charged in full all the same, since that limit also bounds later walks of
+   * the syntax. A repeat that reads a column is bound again, and charged for the tree that it
+   * makes.
+   */
+  private Expression operator(Syntax.Operator operator) {
+    Computed known = computed == null ? null : computed.get(operator);
+    if (known != null) {
+      context.charge(known.work());
+      return known.value();
+    }
+    long before = context.work();
+    depth++;
+    try {
+      Expression bound = new Operators(this).bind(operator);
+      if (depth > 1 && bound instanceof Constant value) {
+        computed = computed == null ? new IdentityHashMap<>(4) : computed;
+        computed.put(operator, new Computed(value, context.work() - before));
+      }
+      return bound;
+    } finally {
+      if (--depth == 0) {
+        computed = null;
+      }
+    }
   }
 
   /** Binds a value that may keep its own type, but takes this one if it has none. */

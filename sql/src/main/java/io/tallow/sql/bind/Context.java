@@ -85,6 +85,15 @@ public final class Context {
     return new Context(session, arguments, describing, now);
   }
 
+  /** Binds a part of this statement as if it began at another time, within the same limit. */
+  <T> T atTime(long time, Function<Context, T> binding) {
+    var other = new Context(session, arguments, describing, time);
+    other.work = work;
+    T bound = binding.apply(other);
+    work = other.work;
+    return bound;
+  }
+
   /** Like {@link #again}, but only constant bounds of a range go by the microsecond. */
   Context matchingExactly() {
     Context exact = again();
@@ -352,12 +361,12 @@ public final class Context {
 
   /** Charges for the size of an expression, and checks its depth. */
   void charge(Expression expression, int depth) {
-    work +=
+    charge(
         expression instanceof Expression.Constant constant && constant.text() != null
             ? 1 + constant.text().length() / 8
-            : 1;
-    if (work > MOST_WORK || depth > Syntax.DEEPEST) {
-      throw Errors.pastLimit("the statement's expressions are too large or too deep");
+            : 1);
+    if (depth > Syntax.DEEPEST) {
+      throw tooLarge();
     }
     if (view != null && expression instanceof Expression.Column column) {
       view.note(column);
@@ -365,5 +374,21 @@ public final class Context {
     for (Expression child : expression.children()) {
       charge(child, depth + 1);
     }
+  }
+
+  void charge(long amount) {
+    work += amount;
+    if (work > MOST_WORK) {
+      throw tooLarge();
+    }
+  }
+
+  /** What has been charged so far. */
+  long work() {
+    return work;
+  }
+
+  private static TallowException tooLarge() {
+    return Errors.pastLimit("the statement's expressions are too large or too deep");
   }
 }

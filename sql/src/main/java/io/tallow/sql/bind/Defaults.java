@@ -78,14 +78,11 @@ public record Defaults(Context context) implements DefaultBinder {
   }
 
   private Constant valueAt(long now, Syntax expression, Column column) {
-    var binder =
-        new Binder(
-            Context.running(context.session(), List.of(), now), Relation.oneRow(), "DEFAULT");
     boolean isDate = ValueType.shownFor(column) == ValueType.DATE;
+    Syntax value = isDate ? new Syntax.Cast(expression, TypeName.of("date")) : expression;
     return Evaluator.fold(
-        Targets.assign(
-            binder,
-            isDate ? new Syntax.Cast(expression, TypeName.of("date")) : expression,
-            column));
+        context.atTime(
+            now,
+            then -> Targets.assign(new Binder(then, Relation.oneRow(), "DEFAULT"), value, column)));
   }
 }

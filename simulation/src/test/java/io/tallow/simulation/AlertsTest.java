@@ -42,7 +42,7 @@ class AlertsTest extends SqlStage {
     run("CREATE TABLE t (farm TEXT, time TIMESTAMPTZ, oil BIGINT, PRIMARY KEY (farm, time))");
     manager.watch(alarm -> {
       // A wrong clock may put a resolution minutes ahead.
-      if (alarm.endsAt() < stage.world.wallNanos() + Duration.ofHours(1).toNanos()
+      if (alarm.endsAt() < manager.now() + Duration.ofHours(1).toNanos()
           && alarm.labels().get("alertname").equals("hot")) {
         resolved.add(alarm);
       }
@@ -63,7 +63,7 @@ class AlertsTest extends SqlStage {
         .singleElement()
         .satisfies(alarm -> {
           assertThat(alarm.labels())
-              .isEqualTo(Map.of("alertname", "hot", "database", "south", "farm", "a"));
+              .isEqualTo(Map.of("alertname", "hot", "database", "south", "tallow_cluster", "simulated", "farm", "a"));
           assertThat(alarm.annotations()).isEqualTo(Map.of("oil", "90"));
         });
     oil("a", 20);
@@ -240,9 +240,9 @@ class AlertsTest extends SqlStage {
               .seenFrom(gateways().getFirst())
               .post(
                   """
-                  [{"labels": {"alertname": "%s", "database": "south", "farm": "far"}, "annotations": {},
-                    "startsAt": "2020-01-01T00:00:00Z", "endsAt": "2200-01-01T00:00:00Z",
-                    "generatorURL": "urn:tallow:another"}]\
+                  [{"labels": {"alertname": "%s", "database": "south", "farm": "far",
+                    "tallow_cluster": "another"}, "annotations": {},
+                    "startsAt": "2020-01-01T00:00:00Z", "endsAt": "2200-01-01T00:00:00Z"}]\
                   """
                       .formatted(alert)
                       .getBytes(StandardCharsets.UTF_8));
@@ -383,6 +383,55 @@ class AlertsTest extends SqlStage {
     evaluators().getFirst().shiftWallClock(Duration.ofMinutes(10));
     pass(60);
     assertThat(resolved).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-PT0.2S", "-PT3H", "PT3H", "PT30H"})
+  void alertmanagersClockDoesNotMatter(Duration skew) {
+    manager.skew = skew;
+    fire();
+    assertThat(manager.now() - manager.firing("hot").getFirst().startsAt())
+        .isBetween(0L, Duration.ofSeconds(10).toNanos());
+    oil("b", 90);
+    pass(60);
+    assertThat(resolved).isEmpty();
+    oil("a", 10);
+    pass(2);
+    assertThat(manager.firing("hot", "farm")).containsExactly("b");
+    run("DROP TABLE tallow_alert_history");
+    gateways().forEach(gateway -> stage.killForAWhile(gateway, Duration.ofSeconds(400)));
+    pass(440);
+    assertThat(manager.firing("hot")).as("orphans").isEmpty();
+    oil("c", 90);
+    pass(2);
+    assertThat(manager.firing("hot", "farm")).containsExactly("c");
+    run("DROP ALERT hot");
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void aResolutionIsSentAgainIfAlertmanagersClockHasJumpedBack() {
+    fire();
+    pass(130);
+    manager.skew = Duration.ofHours(-3);
+    oil("a", 10);
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void anotherClustersAlarmWithTheSameKeyOutlivesOurs() {
+    fire();
+    String ours = manager.firing("hot").getFirst().listed().toString();
+    String theirs = ours.replace(SimulatedAlertmanager.CLUSTER, "another");
+    var _ =
+        manager
+            .seenFrom(gateways().getFirst())
+            .post(("[" + theirs + "]").getBytes(StandardCharsets.UTF_8));
+    oil("a", 10);
+    pass(120);
+    assertThat(manager.firing("hot", "tallow_cluster")).containsExactly("another");
   }
 
   @Test
@@ -535,7 +584,7 @@ class AlertsTest extends SqlStage {
     run(
         """
         INSERT INTO tallow_alert_history VALUES
-          ('hot', '{"database":"north","farm":"x"}', now(), 'firing', now(), '{}'),
+          ('hot', '{"database":"north","farm":"x","tallow_cluster":"another"}', now(), 'firing', now(), '{}'),
           ('hot', '{"a b":"c"}', now(), 'firing', now(), '{}'),
           ('hot', 'null', now(), 'firing', now(), '{'), ('hot', '{}', now(), 'firing', NULL, NULL)\
         """);
@@ -543,7 +592,7 @@ class AlertsTest extends SqlStage {
     assertThat(resolved)
         .isNotEmpty()
         .allMatch(alarm ->
-            alarm.labels().equals(Map.of("alertname", "hot", "database", "south", "farm", "x")));
+            alarm.labels().equals(Map.of("alertname", "hot", "database", "south", "tallow_cluster", "simulated", "farm", "x")));
   }
 
   @Test
@@ -592,6 +641,8 @@ class AlertsTest extends SqlStage {
             "EVERY '5s' AS SELECT pg_advisory_lock(1)", "pg_advisory_lock",
             "EVERY '5s' AS SELECT nothing FROM t", "nothing")
         .forEach((rest, error) -> assertThat(errorOf("CREATE ALERT a " + rest)).contains(error));
+    assertThat(errorOf("CREATE ALERT a EVERY '5s' AS SELECT farm AS tallow_cluster FROM t"))
+        .contains("cannot be a label");
     assertThat(errorOf("DROP ALERT a")).contains("does not exist");
     assertThat(rows("SHOW TABLES")).hasSize(1);
     fire();

@@ -23,8 +23,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -39,6 +39,7 @@ final class SimulatedAlertmanager {
   record Alarm(
       Map<String, String> labels,
       Map<String, String> annotations,
+      long startsAt,
       long endsAt,
       String sender,
       JsonNode listed) {}
@@ -52,6 +53,9 @@ final class SimulatedAlertmanager {
 
   /** The gateways whose next request times out, and arrives with {@link #deliverLateRequests}. */
   final Set<Machine> delayed = new HashSet<>();
+
+  /** How far its clock is ahead of the true time. */
+  Duration skew = Duration.ZERO;
 
   private final List<Runnable> late = new ArrayList<>();
 
@@ -74,7 +78,7 @@ final class SimulatedAlertmanager {
   Alertmanager seenFrom(Machine gateway) {
     return new Alertmanager() {
       @Override
-      public CompletableFuture<?> post(byte[] alerts) {
+      public CompletableFuture<Instant> post(byte[] alerts) {
         if (delayed.remove(gateway)) {
           late.add(() -> JSON.readTree(alerts).forEach(alarm -> take(alarm, gateway)));
           return CompletableFuture.failedFuture(new IOException("request timed out"));
@@ -83,13 +87,13 @@ final class SimulatedAlertmanager {
             gateway,
             () -> {
               JSON.readTree(alerts).forEach(alarm -> take(alarm, gateway));
-              return true;
+              return date();
             });
       }
 
       @Override
-      public <T> CompletableFuture<T> list(Function<InputStream, T> reader) {
-        return answer(gateway, () -> reader.apply(new ByteArrayInputStream(listing())));
+      public <T> CompletableFuture<T> list(BiFunction<InputStream, Instant, T> reader) {
+        return answer(gateway, () -> reader.apply(new ByteArrayInputStream(listing()), date()));
       }
     };
   }
@@ -114,17 +118,47 @@ final class SimulatedAlertmanager {
   }
 
   private void take(JsonNode json, Machine gateway) {
-    Instant end = Instant.parse(json.get("endsAt").asString());
     var alarm =
         new Alarm(
             texts(json.get("labels")),
             texts(json.get("annotations")),
-            TimeUnit.MILLISECONDS.toNanos(end.toEpochMilli()),
+            nanosOf(json.get("startsAt")),
+            nanosOf(json.get("endsAt")),
             gateway.address().toString(),
-            json.asObject()
-                .put("updatedAt", Instant.EPOCH.plusNanos(world.wallNanos()).toString()));
-    alarms.put(alarm.labels(), alarm);
+            json.asObject().put("updatedAt", Instant.EPOCH.plusNanos(now()).toString()));
+    if (alarm.endsAt() < alarm.startsAt()) {
+      throw new AssertionError("Alertmanager refuses an end before the start: " + json);
+    }
+    alarms.merge(alarm.labels(), alarm, this::merge);
     watchers.forEach(watcher -> watcher.accept(alarm));
+  }
+
+  /** The rule of version 0.25. Only an end that has passed on its own clock shortens an alarm. */
+  private Alarm merge(Alarm old, Alarm next) {
+    if (!isWithin(next.startsAt(), old) && !isWithin(next.endsAt(), old)) {
+      return next;
+    }
+    long start = Math.min(old.startsAt(), next.startsAt());
+    long end = fires(old) && !fires(next) ? next.endsAt() : Math.max(old.endsAt(), next.endsAt());
+    JsonNode listed =
+        next.listed().deepCopy().asObject().put("startsAt", Instant.EPOCH.plusNanos(start).toString());
+    return new Alarm(next.labels(), next.annotations(), start, end, next.sender(), listed);
+  }
+
+  private static boolean isWithin(long time, Alarm alarm) {
+    return time > alarm.startsAt() && time < alarm.endsAt();
+  }
+
+  private static long nanosOf(JsonNode time) {
+    return TimeUnit.MILLISECONDS.toNanos(Instant.parse(time.asString()).toEpochMilli());
+  }
+
+  private Instant date() {
+    return Instant.ofEpochSecond(TimeUnit.NANOSECONDS.toSeconds(now()));
+  }
+
+  long now() {
+    return world.wallNanos() + skew.toNanos();
   }
 
   private static Map<String, String> texts(JsonNode object) {
@@ -138,7 +172,7 @@ final class SimulatedAlertmanager {
   }
 
   boolean fires(Alarm alarm) {
-    return alarm.endsAt() > world.wallNanos();
+    return alarm.endsAt() > now();
   }
 
   List<Alarm> firing(String alert) {

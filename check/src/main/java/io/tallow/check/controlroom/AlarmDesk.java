@@ -119,7 +119,7 @@ public final class AlarmDesk implements AutoCloseable {
             .findFirst()
             .orElseThrow()
             .asObject()
-            .retain("labels", "startsAt", "endsAt", "generatorURL");
+            .retain("labels", "startsAt", "endsAt");
     alarm.withObjectProperty("labels").put(label, value);
     manager.post(PATH, Json.MAPPER.writeValueAsBytes(List.of(alarm))).orThrow();
   }

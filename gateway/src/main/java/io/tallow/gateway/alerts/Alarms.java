@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -48,7 +47,6 @@ final class Alarms {
    * What alarms need of their gateway.
    *
    * @param life how long an Alertmanager keeps one that is not repeated
-   * @param clusterTime which a lone host's clock may be behind
    * @param memory opens a reservation for one alarm
    * @param history takes an entry, or says that it has no room
    */
@@ -56,7 +54,6 @@ final class Alarms {
       Loop loop,
       Notifier notifier,
       Duration life,
-      LongSupplier clusterTime,
       Supplier<Reservation> memory,
       Predicate<History.Entry> history) {}
 
@@ -283,7 +280,7 @@ final class Alarms {
     // An alarm that came and went while no Alertmanager answered is still raised first.
     if (alarm.isRaised()) {
       resolutionsLandBy = now() + TRANSIT_NANOS;
-      setting.notifier().sendOnce(notice(alarm, time, FRESH_NANOS, alarm.resolved));
+      setting.notifier().sendOnce(notice(alarm, time, Duration.ZERO, FRESH_NANOS, alarm.resolved));
     }
   }
 
@@ -423,18 +420,17 @@ final class Alarms {
   }
 
   private void sendFiring(Alarm alarm, long time, boolean isNews) {
-    long endsAt = Math.max(time, setting.clusterTime().getAsLong()) + setting.life().toNanos();
-    setting.notifier().send(notice(alarm, endsAt, 2 * REPEAT_NANOS, alarm.raised), isNews);
+    setting.notifier().send(notice(alarm, time, setting.life(), 2 * REPEAT_NANOS, alarm.raised), isNews);
   }
 
   /** It takes the place of the alarm's earlier one. */
-  private Notice notice(Alarm alarm, long endsAt, long withinNanos, BitSet takers) {
+  private Notice notice(Alarm alarm, long time, Duration life, long withinNanos, BitSet takers) {
     var subject = new Notice.Subject(database, alert, alarm.key);
     if (alarm.notice != null) {
       alarm.notice.withdraw();
     }
     alarm.notice =
-        new Notice(subject, alarm.details, alarm.since, endsAt, now() + withinNanos, takers);
+        new Notice(subject, alarm.details, Duration.ofNanos(time - alarm.since), life, now() + withinNanos, takers);
     return alarm.notice;
   }
 

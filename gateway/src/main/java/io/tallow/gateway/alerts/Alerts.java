@@ -71,13 +71,11 @@ public final class Alerts {
     this.engine = engine;
     this.backends = backends;
     this.memory = memory;
-    // Other clusters may send alarms with the same names to the same Alertmanager.
-    String origin = "urn:tallow:" + clusterId;
-    notifier = new Notifier(router.loop(), alertmanagers, origin);
+    notifier = new Notifier(router.loop(), alertmanagers, clusterId);
     router
         .loop()
         .execute(() ->
-            alertmanagers.forEach(each -> new Orphans(router, each, origin, this::adopt).start()));
+            alertmanagers.forEach(each -> new Orphans(router.loop(), each, clusterId, this::adopt).start()));
     rota = new Rota(router);
     seen = router.mirror().current().alerts();
     router.serveEvaluators(this::answer);
@@ -198,9 +196,8 @@ public final class Alerts {
 
   private void resolve(Orphan orphan) {
     long sendBy = router.loop().nanoTime() + Alarms.FRESH_NANOS;
-    long time = router.checkedWallNanos();
     notifier.sendOnce(
-        new Notice(orphan.subject(), "{}", orphan.since(), time, sendBy, new BitSet(0)));
+        new Notice(orphan.subject(), "{}", orphan.age(), Duration.ZERO, sendBy, new BitSet(0)));
   }
 
   private Objections objectTo(AlertRequest.MayEnd question) {

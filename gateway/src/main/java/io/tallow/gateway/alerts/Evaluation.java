@@ -130,7 +130,6 @@ final class Evaluation implements History.Follower {
                 loop,
                 notifier,
                 LIFE,
-                router::expiryNanos,
                 () -> memory.open(database),
                 history::add),
             database,
@@ -143,7 +142,6 @@ final class Evaluation implements History.Follower {
                 loop,
                 notifier,
                 LIFE_OF_A_FAILURE,
-                router::expiryNanos,
                 () -> unlimited.open(database),
                 _ -> true),
             database,
@@ -240,7 +238,7 @@ final class Evaluation implements History.Follower {
     if (alert == null) {
       return;
     }
-    alarms.adopt(orphan.subject().key(), orphan.since());
+    alarms.adopt(orphan.subject().key(), router.checkedWallNanos() - TimeUnit.NANOSECONDS.convert(orphan.age()));
     if (nextRunAt - loop.nanoTime() > WHILE_ENDING.toNanos() && alarms.areEnding()) {
       schedule(alert, WHILE_ENDING);
     }

@@ -11,11 +11,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Calls version 2 of Alertmanager's API. It follows no redirect. */
 public final class HttpAlertmanager implements Alertmanager {
@@ -43,11 +45,11 @@ public final class HttpAlertmanager implements Alertmanager {
   }
 
   @Override
-  public CompletableFuture<?> post(byte[] alerts) {
+  public CompletableFuture<Instant> post(byte[] alerts) {
     // The first call loads the client, which must not hold up the gateway's loop.
     return CompletableFuture.supplyAsync(() -> send(alerts))
         .thenCompose(sent -> sent)
-        .thenAccept(HttpAlertmanager::requireSuccess)
+        .thenApply(HttpAlertmanager::dateOfSuccess)
         .orTimeout(LIMIT.toSeconds() + 2, TimeUnit.SECONDS);
   }
 
@@ -62,7 +64,7 @@ public final class HttpAlertmanager implements Alertmanager {
   }
 
   @Override
-  public <T> CompletableFuture<T> list(Function<InputStream, T> reader) {
+  public <T> CompletableFuture<T> list(BiFunction<InputStream, Instant, T> reader) {
     var result = new CompletableFuture<T>();
     Thread thread =
         Thread.startVirtualThread(() -> {
@@ -82,13 +84,12 @@ public final class HttpAlertmanager implements Alertmanager {
         });
   }
 
-  private <T> T read(Function<InputStream, T> reader) throws IOException, InterruptedException {
+  private <T> T read(BiFunction<InputStream, Instant, T> reader) throws IOException, InterruptedException {
     String query = "?filter=" + URLEncoder.encode("database=~\".+\"", StandardCharsets.UTF_8);
     HttpResponse<InputStream> reply =
         Shared.CLIENT.send(request(query).build(), HttpResponse.BodyHandlers.ofInputStream());
     try (InputStream body = reply.body()) {
-      requireSuccess(reply);
-      return reader.apply(body);
+      return reader.apply(body, dateOfSuccess(reply));
     }
   }
 
@@ -97,10 +98,15 @@ public final class HttpAlertmanager implements Alertmanager {
         URI.create(base.toString().replaceAll("/+$", "") + "/api/v2/alerts" + query));
   }
 
-  private static void requireSuccess(HttpResponse<?> reply) {
+  private static Instant dateOfSuccess(HttpResponse<?> reply) {
     if (reply.statusCode() != 200) {
       throw new TallowException(ErrorCode.UNAVAILABLE, "status " + reply.statusCode());
     }
+    return reply
+        .headers()
+        .firstValue("Date")
+        .map(date -> DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from))
+        .orElseThrow(() -> new TallowException(ErrorCode.UNAVAILABLE, "the reply has no Date header"));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tallow.gateway.alerts;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -9,20 +10,24 @@ import java.util.Set;
 
 /** What the Alertmanagers are to be told about one alarm, and which of them have been. */
 final class Notice {
-  /** Alertmanager knows an alarm by its labels, which are these three. */
+  /** The label that keeps apart the alarms of clusters that share an Alertmanager. */
+  static final String CLUSTER = "tallow_cluster";
+
+  /** Alertmanager knows an alarm by its labels, which are these three and the cluster. */
   record Subject(String database, String alert, String key) {
     private static final String DATABASE = "database";
     private static final String ALERT = "alertname";
 
     static Subject of(Map<String, String> labels) {
       Map<String, String> key = new HashMap<>(labels);
-      key.keySet().removeAll(Set.of(DATABASE, ALERT));
+      key.keySet().removeAll(Set.of(CLUSTER, DATABASE, ALERT));
       return new Subject(
           labels.getOrDefault(DATABASE, ""), labels.getOrDefault(ALERT, ""), Labels.write(key));
     }
 
-    Map<String, String> labels() {
+    Map<String, String> labels(String cluster) {
       Map<String, String> labels = Labels.read(key);
+      labels.put(CLUSTER, cluster);
       labels.put(ALERT, alert);
       labels.put(DATABASE, database);
       return labels;
@@ -31,8 +36,10 @@ final class Notice {
 
   final Subject subject;
   private final String details;
-  private final long startsAt;
-  private final long endsAt;
+  private final Duration age;
+
+  /** How long it is to fire from when it is sent. That is zero for a resolution. */
+  private final Duration life;
 
   /** In monotonic time. After that it may no longer be true, and is not sent. */
   private final long sendBy;
@@ -42,11 +49,11 @@ final class Notice {
 
   private boolean withdrawn;
 
-  Notice(Subject subject, String details, long startsAt, long endsAt, long sendBy, BitSet takers) {
+  Notice(Subject subject, String details, Duration age, Duration life, long sendBy, BitSet takers) {
     this.subject = subject;
     this.details = details;
-    this.startsAt = startsAt;
-    this.endsAt = endsAt;
+    this.age = age.isNegative() ? Duration.ZERO : age;
+    this.life = life;
     this.sendBy = sendBy;
     this.takers = takers;
   }
@@ -63,13 +70,12 @@ final class Notice {
     return subject.key().length() + details.length();
   }
 
-  Map<String, Object> toJson(String origin) {
+  Map<String, Object> toJson(String cluster, Instant time) {
     Map<String, Object> json = new LinkedHashMap<>();
-    json.put("labels", subject.labels());
+    json.put("labels", subject.labels(cluster));
     json.put("annotations", Labels.read(details));
-    json.put("startsAt", Instant.EPOCH.plusNanos(Math.min(startsAt, endsAt)).toString());
-    json.put("endsAt", Instant.EPOCH.plusNanos(endsAt).toString());
-    json.put("generatorURL", origin);
+    json.put("startsAt", time.minus(age).toString());
+    json.put("endsAt", time.plus(life).toString());
     return json;
   }
 }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class Notifier {
   private final List<Outbox> outboxes = new ArrayList<>();
 
-  Notifier(Loop loop, List<Alertmanager> targets, String origin) {
-    targets.forEach(target -> outboxes.add(new Outbox(loop, target, origin, outboxes.size())));
+  Notifier(Loop loop, List<Alertmanager> targets, String cluster) {
+    targets.forEach(target -> outboxes.add(new Outbox(loop, target, cluster, outboxes.size())));
   }
 
   void send(Notice notice, boolean isNews) {

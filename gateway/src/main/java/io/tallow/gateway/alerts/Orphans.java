@@ -1,6 +1,5 @@
 package io.tallow.gateway.alerts;
 
-import io.tallow.gateway.routing.Router;
 import io.tallow.model.TallowException;
 import io.tallow.wire.runtime.Loop;
 import java.io.InputStream;
@@ -10,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +30,7 @@ final class Orphans {
   private static final Duration LONGEST_REST = Duration.ofMinutes(5);
 
   /**
-   * Longer than any gap between repeats. A wrong clock can make an alarm an orphan too soon, which
+   * Longer than any gap between repeats. A clock that jumps can make an alarm an orphan too soon, which
    * is harmless: only a run that lacks its row resolves it.
    */
   private static final Duration SILENCE = Duration.ofSeconds(25);
@@ -40,21 +38,19 @@ final class Orphans {
   /** The others are left for the next reading. */
   private static final int MOST_AT_ONCE = 10_000;
 
-  record Orphan(Notice.Subject subject, long since) {}
+  record Orphan(Notice.Subject subject, Duration age) {}
 
-  private final Router router;
   private final Loop loop;
   private final Alertmanager source;
-  private final String origin;
+  private final String cluster;
   private final Consumer<List<Orphan>> taker;
   private boolean failing;
 
-  Orphans(Router router, Alertmanager source, String origin, Consumer<List<Orphan>> taker) {
-    this.router = router;
+  Orphans(Loop loop, Alertmanager source, String cluster, Consumer<List<Orphan>> taker) {
+    this.loop = loop;
     this.source = source;
-    this.origin = origin;
+    this.cluster = cluster;
     this.taker = taker;
-    loop = router.loop();
   }
 
   void start() {
@@ -63,8 +59,7 @@ final class Orphans {
 
   private void look() {
     long began = loop.nanoTime();
-    Instant cutoff = Instant.EPOCH.plusNanos(router.checkedWallNanos()).minus(SILENCE);
-    loop.adopt(source.list(json -> read(json, cutoff)))
+    loop.adopt(source.list(this::read))
         .whenComplete((found, failure) -> {
           if (failure != null && !failing) {
             LOG.warn(
@@ -83,17 +78,17 @@ final class Orphans {
         });
   }
 
-  private List<Orphan> read(InputStream json, Instant cutoff) {
+  private List<Orphan> read(InputStream json, Instant date) {
     List<Orphan> found = new ArrayList<>();
     try (MappingIterator<JsonNode> all = Labels.JSON.readerFor(JsonNode.class).readValues(json)) {
       while (found.size() < MOST_AT_ONCE && all.hasNext()) {
         JsonNode alarm = all.next();
-        if (alarm.path("generatorURL").asString("").equals(origin)
-            && timeOf(alarm, "updatedAt").isBefore(cutoff)) {
+        if (alarm.path("labels").path(Notice.CLUSTER).asString("").equals(cluster)
+            && timeOf(alarm, "updatedAt").isBefore(date.minus(SILENCE))) {
           Map<String, String> labels = new HashMap<>();
           alarm.path("labels").forEachEntry((name, value) -> labels.put(name, value.asString()));
-          long since = TimeUnit.MILLISECONDS.toNanos(timeOf(alarm, "startsAt").toEpochMilli());
-          found.add(new Orphan(Notice.Subject.of(labels), since));
+          Duration age = Duration.between(timeOf(alarm, "startsAt"), date);
+          found.add(new Orphan(Notice.Subject.of(labels), age));
         }
       }
     }

@@ -3,16 +3,21 @@ package io.tallow.gateway.alerts;
 import io.tallow.model.TallowException;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The notices that one Alertmanager lacks. It has the latest for each alarm, and sends one batch at
  * a time, so that no notice overtakes another.
+ *
+ * <p>Notices are dated by the Alertmanager's own clock. It takes a resolution that ends in its
+ * future for a repeat, and an alarm that ends in its past for a resolution.
  */
 final class Outbox {
   private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
@@ -20,20 +25,30 @@ final class Outbox {
   private static final int BATCH_CHARACTERS = 256 << 10;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(500);
 
+  /** Notices are dated this much early: a second for the rounding of dates, and one for drift. */
+  private static final Duration MARGIN = Duration.ofSeconds(2);
+
+  /** More than the margin and a request's time limit, and less than any alarm's life. */
+  private static final Duration LATEST_REPLY = Duration.ofSeconds(15);
+
   private final Loop loop;
   private final Alertmanager target;
-  private final String origin;
+  private final String cluster;
   private final int number;
   private final SequencedMap<Notice.Subject, Notice> waiting = new LinkedHashMap<>();
+
+  /** What the Alertmanager's clock showed at zero of the monotonic time, by its latest reply. */
+  private @Nullable Instant clockOrigin;
+
   private boolean sending;
   private boolean failing;
   private long sent;
   private long failures;
 
-  Outbox(Loop loop, Alertmanager target, String origin, int number) {
+  Outbox(Loop loop, Alertmanager target, String cluster, int number) {
     this.loop = loop;
     this.target = target;
-    this.origin = origin;
+    this.cluster = cluster;
     this.number = number;
   }
 
@@ -63,20 +78,35 @@ final class Outbox {
   }
 
   private void send() {
+    if (clockOrigin == null) {
+      // An empty batch asks for the time.
+      post(List.of(), Instant.EPOCH);
+      return;
+    }
     List<Notice> batch = nextBatch();
     // After a failure even an empty batch goes, to learn when the Alertmanager is back.
     if (batch.isEmpty() && !failing) {
       sending = false;
       return;
     }
+    post(batch, clockOrigin.plusNanos(loop.nanoTime()).minus(MARGIN));
+  }
+
+  private void post(List<Notice> batch, Instant time) {
     byte[] body =
-        Labels.JSON.writeValueAsBytes(batch.stream().map(notice -> notice.toJson(origin)).toList());
+        Labels.JSON.writeValueAsBytes(
+            batch.stream().map(notice -> notice.toJson(cluster, time)).toList());
     loop.adopt(target.post(body))
-        .whenComplete((_, failure) -> {
-          if (failure == null) {
-            succeeded(batch);
+        .whenComplete((date, failure) -> {
+          if (failure != null) {
+            failed(batch, TallowException.unwrap(failure).toString());
+            return;
+          }
+          clockOrigin = date.minusNanos(loop.nanoTime());
+          if (!batch.isEmpty() && (date.isBefore(time) || date.isAfter(time.plus(LATEST_REPLY)))) {
+            failed(batch, "its clock has jumped to " + date);
           } else {
-            failed(batch, TallowException.unwrap(failure));
+            succeeded(batch);
           }
         });
   }
@@ -105,9 +135,9 @@ final class Outbox {
     loop.execute(this::send);
   }
 
-  private void failed(List<Notice> batch, Throwable cause) {
+  private void failed(List<Notice> batch, String cause) {
     if (!failing) {
-      LOG.warn("Alertmanager {} takes no alarms: {}", target, cause.toString());
+      LOG.warn("Alertmanager {} takes no alarms: {}", target, cause);
     }
     failing = true;
     failures++;

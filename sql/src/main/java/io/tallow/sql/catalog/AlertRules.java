@@ -33,7 +33,7 @@ final class AlertRules {
   /** All that Alertmanager takes. It keeps names with two leading underscores for itself. */
   private static final Pattern LABEL = Pattern.compile("(?!__)[a-zA-Z_][a-zA-Z0-9_]*");
 
-  private static final Set<String> OWN_LABELS = Set.of("alertname", "database");
+  private static final Set<String> OWN_LABELS = Set.of("alertname", "database", "tallow_cluster");
 
   private AlertRules() {}
 
@@ -81,7 +81,7 @@ final class AlertRules {
     if (OWN_LABELS.contains(column) || !LABEL.matcher(column).matches()) {
       throw Errors.invalid(
           ("the key's column \"%s\" cannot be a label. With AS, give it a name of ASCII letters,"
-                  + " digits and underscores, other than alertname and database")
+                  + " digits and underscores, other than alertname, database and tallow_cluster")
               .formatted(column));
     }
   }

@@ -52,7 +52,7 @@ The guess was a second bug all the same, and a scripted test showed two more: a 
 | Resolve all of the last day's alarms again and again | Not built. It misses unrecorded alarms, and each repeat can overtake a new alarm. |
 | Read the list from Alertmanager | Chosen. An alarm of this cluster that nobody has repeated for 25 s is an *orphan*, and goes to its evaluators. It mends all four. |
 
-Without the 25 s, one gateway resolves every half minute what a cut-off one raises again. Without the cluster's id in `generatorURL`, two sites with the same names resolve each other's alarms. A test catches each.
+Without the 25 s, one gateway resolves every half minute what a cut-off one raises again. Without the cluster's id, two sites with the same names resolve each other's alarms. A test catches each.
 Every gateway reads the whole list, and rests a hundred times as long as that took, within 30 s to 5 minutes. That was not tried with hundreds of gateways.
 
 ## Regions that alone refuse writes
@@ -103,6 +103,29 @@ Whatever ends an alarm when it is on time therefore ends it when it is late. Thr
 What can be done is to undo it quickly. For two minutes after any gateway of the line sets out to resolve one of an alert's alarms, the newly raised ones are repeated each second. The gap fell from up to 20 s to up to 1 s. Older alarms keep the slow repeat.
 
 Ten planted faults in these four mechanisms were each caught by `AlertsTest`. Two survived at first, since another rule covered for them, and the tests were sharpened.
+
+## Clocks that disagree
+
+A resolution ended at Tallow's present time. With a clock 0.2 s ahead, Alertmanager took it for a repeat and kept the later end, so no alarm ever ended. The table above had shown that rule, but the simulator's Alertmanager lacked it. With the rule and a skew, all five new cases failed.
+
+| Option | Outcome |
+|---|---|
+| End resolutions a fixed time ago | Not built. Any margin is a limit on the skew, and a clock that is behind still shortens a firing alarm. |
+| End them in 1970 | Not built. Notifications show the times. |
+| Date everything by the `Date` of Alertmanager's replies | Chosen. A notice has only an age and a life. A reply whose date shows that the clock has jumped has its batch sent again. |
+
+A proxy that writes a `Date` from a clock over 2 s ahead of Alertmanager's still defeats it.
+
+## Clusters that share an Alertmanager
+
+The cluster's id was in `generatorURL`, which is no part of an alarm's identity. One cluster's resolution ended another's alarm for 14 s. The id is now a label, so something must end the alarms of a site that is gone.
+
+| Option | Outcome |
+|---|---|
+| Let them expire | Not built. Each move would leave a day of false alarms. |
+| The old site ends them as it hands over | Not built. They would end before the new site runs, and a lost site ends nothing. |
+| An attach inherits the label | Not built. A rehearsal would resolve the real site's alarms. |
+| An attached alert records its predecessor, and ends its alarms that nobody has repeated since the attach | Chosen. A site that lives repeats within 20 s, so a copy leaves its alarms alone, even through a later outage. |
 
 ## Cost and delay
 

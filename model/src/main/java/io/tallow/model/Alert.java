@@ -2,13 +2,18 @@ package io.tallow.model;
 
 import io.tallow.model.version.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored query that gateways run again and again. Each row of its result is an <em>alarm</em>.
  * Unlike a view, it finds its tables by name at each run, so no schema change depends on it.
  */
 @Since(6)
-public record Alert(long id, long databaseId, String name, Rule rule, boolean paused) {
+public record Alert(long id, long databaseId, String name, Rule rule, boolean paused, @Nullable Predecessor predecessor) {
+  /** The cluster whose place the alert took when it was attached, and the time of that. */
+  @Since(6)
+  public record Predecessor(String cluster, long replacedAtMillis) {}
+
   /**
    * What {@code CREATE ALERT} says.
    *
@@ -28,6 +33,6 @@ public record Alert(long id, long databaseId, String name, Rule rule, boolean pa
       boolean isKeyGiven) {}
 
   public Alert withPaused(boolean isPaused) {
-    return new Alert(id, databaseId, name, rule, isPaused);
+    return new Alert(id, databaseId, name, rule, isPaused, predecessor);
   }
 }

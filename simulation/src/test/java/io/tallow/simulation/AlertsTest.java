@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.model.SchemaChange;
 import io.tallow.wire.CoordinatorRequest.BeginRewrite;
 import io.tallow.wire.Operation;
+import io.tallow.wire.Operation.Restore.Ttl;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.nio.charset.StandardCharsets;
@@ -423,12 +424,7 @@ class AlertsTest extends SqlStage {
   @Test
   void anotherClustersAlarmWithTheSameKeyOutlivesOurs() {
     fire();
-    String ours = manager.firing("hot").getFirst().listed().toString();
-    String theirs = ours.replace(SimulatedAlertmanager.CLUSTER, "another");
-    var _ =
-        manager
-            .seenFrom(gateways().getFirst())
-            .post(("[" + theirs + "]").getBytes(StandardCharsets.UTF_8));
+    manager.hear(manager.firing("hot").getFirst(), "another");
     oil("a", 10);
     pass(120);
     assertThat(manager.firing("hot", "tallow_cluster")).containsExactly("another");
@@ -503,6 +499,36 @@ class AlertsTest extends SqlStage {
     assertThat(stage.run(new Operation.CancelHandOver(number)).failure()).isNull();
     pass(40);
     assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAttachEndsTheAlarmsOfASiteThatFellSilentBeforeIt(boolean firstLives, @TempDir Path folder) {
+    fire();
+    oil("b", 90);
+    pass(2);
+    StageArchive archive = StageArchive.start(stage, folder);
+    List<SimulatedAlertmanager.Alarm> firsts = manager.firing("hot");
+    var second =
+        new SqlStage(new Stage(2, null, cluster -> {
+          cluster.runsAlerts = true;
+          cluster.alertmanager.cluster = "second";
+        })) {};
+    SimulatedAlertmanager shared = second.stage.cluster.alertmanager;
+    shared.skew = Duration.ofHours(3);
+    shared.watch(_ -> assertThat(shared.firing("hot", "farm")).contains("a"));
+    firsts.forEach(alarm -> shared.hear(alarm, manager.cluster));
+    second.run("DROP DATABASE south");
+    second.stage.world.runFor(Duration.ofMinutes(1));
+    new StageArchive(second.stage, folder).attach(DATABASE, DATABASE, archive.latest(), Ttl.KEEP);
+    second.run("DELETE FROM t WHERE farm = 'b'");
+    second.stage.world.runFor(Duration.ofSeconds(15));
+    if (firstLives) {
+      firsts.forEach(alarm -> shared.hear(alarm, manager.cluster));
+    }
+    second.stage.world.runFor(Duration.ofSeconds(80));
+    assertThat(shared.firing("hot", "tallow_cluster"))
+        .isEqualTo(firstLives ? List.of("second", "simulated", "simulated") : List.of("second"));
   }
 
   @Test

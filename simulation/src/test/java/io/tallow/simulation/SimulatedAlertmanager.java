@@ -31,8 +31,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Keeps alarms as Alertmanager does: by their labels, until their latest end has passed. */
 final class SimulatedAlertmanager {
-  static final String CLUSTER = "simulated";
-
   private static final JsonMapper JSON = new JsonMapper();
   private static final Duration DELAY = Duration.ofMillis(2);
 
@@ -54,6 +52,9 @@ final class SimulatedAlertmanager {
   /** The gateways whose next request times out, and arrives with {@link #deliverLateRequests}. */
   final Set<Machine> delayed = new HashSet<>();
 
+  /** The id of the cluster that sends to it. */
+  String cluster = "simulated";
+
   /** How far its clock is ahead of the true time. */
   Duration skew = Duration.ZERO;
 
@@ -72,7 +73,7 @@ final class SimulatedAlertmanager {
             TextClient.newBackends(world, router),
             new MemoryBudget("alarms", 128 << 20, ErrorCode.LIMIT_EXCEEDED),
             List.of(seenFrom(gateway)),
-            CLUSTER);
+            cluster);
   }
 
   Alertmanager seenFrom(Machine gateway) {
@@ -80,13 +81,13 @@ final class SimulatedAlertmanager {
       @Override
       public CompletableFuture<Instant> post(byte[] alerts) {
         if (delayed.remove(gateway)) {
-          late.add(() -> JSON.readTree(alerts).forEach(alarm -> take(alarm, gateway)));
+          late.add(() -> JSON.readTree(alerts).forEach(alarm -> take(alarm, gateway.address().toString())));
           return CompletableFuture.failedFuture(new IOException("request timed out"));
         }
         return answer(
             gateway,
             () -> {
-              JSON.readTree(alerts).forEach(alarm -> take(alarm, gateway));
+              JSON.readTree(alerts).forEach(alarm -> take(alarm, gateway.address().toString()));
               return date();
             });
       }
@@ -117,14 +118,14 @@ final class SimulatedAlertmanager {
         alarms.values().stream().filter(this::fires).map(Alarm::listed).toList());
   }
 
-  private void take(JsonNode json, Machine gateway) {
+  private void take(JsonNode json, String sender) {
     var alarm =
         new Alarm(
             texts(json.get("labels")),
             texts(json.get("annotations")),
             nanosOf(json.get("startsAt")),
             nanosOf(json.get("endsAt")),
-            gateway.address().toString(),
+            sender,
             json.asObject().put("updatedAt", Instant.EPOCH.plusNanos(now()).toString()));
     if (alarm.endsAt() < alarm.startsAt()) {
       throw new AssertionError("Alertmanager refuses an end before the start: " + json);
@@ -165,6 +166,13 @@ final class SimulatedAlertmanager {
     Map<String, String> texts = new TreeMap<>();
     object.properties().forEach(each -> texts.put(each.getKey(), each.getValue().asString()));
     return texts;
+  }
+
+  /** Takes a copy of an alarm from a cluster that is not simulated here. */
+  void hear(Alarm alarm, String from) {
+    var copy = alarm.listed().deepCopy().asObject();
+    copy.withObjectProperty("labels").put("tallow_cluster", from);
+    take(copy, from);
   }
 
   void watch(Consumer<Alarm> watcher) {

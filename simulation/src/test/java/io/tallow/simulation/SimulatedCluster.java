@@ -495,6 +495,7 @@ final class SimulatedCluster {
                 CoordinatorConfig.of(identity, coordinators, copies)
                     .withLogQuorum(logQuorum)
                     .withDeputiesAlways(deputiesAlways)
+                    .withClusterId(runsAlerts ? alertmanager.cluster : "")
                     .withVersions(build),
                 consensus.join(node.name(), machine, loop));
         if (inNewPlaces) {
@@ -568,7 +569,7 @@ final class SimulatedCluster {
             Duration.ofDays(1),
             Duration.ofMinutes(15),
             runsAlerts ? List.of(alertmanager.seenFrom(machine)) : List.of(),
-            SimulatedAlertmanager.CLUSTER);
+            alertmanager.cluster);
     var gateway =
         new Gateway(
             loop,

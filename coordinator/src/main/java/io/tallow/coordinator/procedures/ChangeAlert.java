@@ -40,7 +40,8 @@ record ChangeAlert(SchemaChange.OfAlert request) implements Task.First {
                 databaseId,
                 create.name(),
                 create.rule(),
-                old != null && old.paused());
+                old != null && old.paused(),
+ old == null ? null : old.predecessor());
         context
             .room()
             .require(databaseId, CatalogBytes.of(alert) - (old == null ? 0 : CatalogBytes.of(old)));

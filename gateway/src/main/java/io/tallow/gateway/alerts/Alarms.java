@@ -265,6 +265,14 @@ final class Alarms {
     }
   }
 
+  /** Whether each Alertmanager has this alarm from here, or whole results have long lacked its row. */
+  boolean answersFor(String key) {
+    Alarm own = byKey.get(key);
+    return own == null
+        ? steadySince != null && now() - steadySince >= HOLD_NANOS
+        : own.state == History.State.FIRING && setting.notifier().allHave(own.raised);
+  }
+
   /** For an alert that was dropped or paused. Call it until none is left. */
   void endAll(long time) {
     byKey.values().forEach(alarm -> alarm.doubted = false);
@@ -425,7 +433,7 @@ final class Alarms {
 
   /** It takes the place of the alarm's earlier one. */
   private Notice notice(Alarm alarm, long time, Duration life, long withinNanos, BitSet takers) {
-    var subject = new Notice.Subject(database, alert, alarm.key);
+    var subject = new Notice.Subject(setting.notifier().cluster(), database, alert, alarm.key);
     if (alarm.notice != null) {
       alarm.notice.withdraw();
     }

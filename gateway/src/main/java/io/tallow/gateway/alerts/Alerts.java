@@ -22,7 +22,6 @@ import io.tallow.wire.Metric;
 import io.tallow.wire.Request;
 import io.tallow.wire.Token;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +74,7 @@ public final class Alerts {
     router
         .loop()
         .execute(() ->
-            alertmanagers.forEach(each -> new Orphans(router.loop(), each, clusterId, this::adopt).start()));
+            alertmanagers.forEach(each -> new Orphans(router.loop(), each, this::clusters, this::adopt).start()));
     rota = new Rota(router);
     seen = router.mirror().current().alerts();
     router.serveEvaluators(this::answer);
@@ -168,6 +167,15 @@ public final class Alerts {
         .removeIf(each -> !inUse.contains(each.getKey()) && each.getValue().isIdle());
   }
 
+  private Set<String> clusters() {
+    return Stream.concat(
+            Stream.of(notifier.cluster()),
+            seen.byId().values().stream()
+                .flatMap(alert -> Stream.ofNullable(alert.predecessor()))
+                .map(Alert.Predecessor::cluster))
+        .collect(Collectors.toSet());
+  }
+
   /** An orphan is left to its alert's evaluators, and resolved if that is paused or gone. */
   private void adopt(List<Orphan> orphans) {
     for (Orphan orphan : orphans) {
@@ -179,7 +187,8 @@ public final class Alerts {
     // A failure's alarm has no run to vouch for its end, and soon expires.
     Predicate<Orphan> hasNoAlert =
         orphan ->
-            !active.containsKey(nameOf(orphan))
+            orphan.subject().cluster().equals(notifier.cluster())
+ && !active.containsKey(nameOf(orphan))
                 && !orphan.subject().alert().equals(Evaluation.FAILING);
     if (orphans.stream().anyMatch(hasNoAlert)) {
       router
@@ -195,9 +204,7 @@ public final class Alerts {
   }
 
   private void resolve(Orphan orphan) {
-    long sendBy = router.loop().nanoTime() + Alarms.FRESH_NANOS;
-    notifier.sendOnce(
-        new Notice(orphan.subject(), "{}", orphan.age(), Duration.ZERO, sendBy, new BitSet(0)));
+    notifier.resolve(orphan, router.loop().nanoTime() + Alarms.FRESH_NANOS);
   }
 
   private Objections objectTo(AlertRequest.MayEnd question) {

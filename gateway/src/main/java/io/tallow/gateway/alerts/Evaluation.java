@@ -13,6 +13,7 @@ import io.tallow.wire.AlertRequest.AlertState;
 import io.tallow.wire.CatalogDelta.Evaluator;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +37,9 @@ final class Evaluation implements History.Follower {
 
   /** A failure is one gateway's own, so nobody else would resolve its alarm. */
   private static final Duration LIFE_OF_A_FAILURE = Duration.ofMinutes(5);
+
+  /** For the rounding of a date, and the time that its list took to read. */
+  private static final Duration DATE_SLACK = Duration.ofSeconds(5);
 
   private static final Duration FIRST_RUN_WITHIN = Duration.ofSeconds(5);
   private static final Backoff AFTER_FAILURE =
@@ -238,10 +242,25 @@ final class Evaluation implements History.Follower {
     if (alert == null) {
       return;
     }
+    if (!orphan.subject().cluster().equals(notifier.cluster())) {
+      if (wasLeftTo(alert, orphan) && alarms.answersFor(orphan.subject().key())) {
+        notifier.resolve(orphan, loop.nanoTime() + Alarms.FRESH_NANOS);
+      }
+      return;
+    }
     alarms.adopt(orphan.subject().key(), router.checkedWallNanos() - TimeUnit.NANOSECONDS.convert(orphan.age()));
     if (nextRunAt - loop.nanoTime() > WHILE_ENDING.toNanos() && alarms.areEnding()) {
       schedule(alert, WHILE_ENDING);
     }
+  }
+
+  /** A cluster that has repeated an alarm since the attach was only copied, and keeps it. */
+  private boolean wasLeftTo(Alert heir, Orphans.Orphan orphan) {
+    Alert.Predecessor former = heir.predecessor();
+    Instant repeatedAt = Instant.EPOCH.plusNanos(router.checkedWallNanos()).minus(orphan.silence());
+    return former != null
+        && former.cluster().equals(orphan.subject().cluster())
+        && repeatedAt.isBefore(Instant.ofEpochMilli(former.replacedAtMillis()).plus(DATE_SLACK));
   }
 
   /** Sets the next run for its next moment, or for {@code soon} if that comes first. */

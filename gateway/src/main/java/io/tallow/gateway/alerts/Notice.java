@@ -13,8 +13,8 @@ final class Notice {
   /** The label that keeps apart the alarms of clusters that share an Alertmanager. */
   static final String CLUSTER = "tallow_cluster";
 
-  /** Alertmanager knows an alarm by its labels, which are these three and the cluster. */
-  record Subject(String database, String alert, String key) {
+  /** Alertmanager knows an alarm by its labels, which are these four. */
+  record Subject(String cluster, String database, String alert, String key) {
     private static final String DATABASE = "database";
     private static final String ALERT = "alertname";
 
@@ -22,10 +22,10 @@ final class Notice {
       Map<String, String> key = new HashMap<>(labels);
       key.keySet().removeAll(Set.of(CLUSTER, DATABASE, ALERT));
       return new Subject(
-          labels.getOrDefault(DATABASE, ""), labels.getOrDefault(ALERT, ""), Labels.write(key));
+          labels.getOrDefault(CLUSTER, ""), labels.getOrDefault(DATABASE, ""), labels.getOrDefault(ALERT, ""), Labels.write(key));
     }
 
-    Map<String, String> labels(String cluster) {
+    Map<String, String> labels() {
       Map<String, String> labels = Labels.read(key);
       labels.put(CLUSTER, cluster);
       labels.put(ALERT, alert);
@@ -70,9 +70,9 @@ final class Notice {
     return subject.key().length() + details.length();
   }
 
-  Map<String, Object> toJson(String cluster, Instant time) {
+  Map<String, Object> toJson(Instant time) {
     Map<String, Object> json = new LinkedHashMap<>();
-    json.put("labels", subject.labels(cluster));
+    json.put("labels", subject.labels());
     json.put("annotations", Labels.read(details));
     json.put("startsAt", time.minus(age).toString());
     json.put("endsAt", time.plus(life).toString());

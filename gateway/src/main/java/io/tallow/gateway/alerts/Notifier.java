@@ -2,6 +2,7 @@ package io.tallow.gateway.alerts;
 
 import io.tallow.wire.Metric;
 import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,9 +12,15 @@ import org.jspecify.annotations.Nullable;
 /** Sends each notice to every Alertmanager. They remove the duplicates among themselves. */
 final class Notifier {
   private final List<Outbox> outboxes = new ArrayList<>();
+  private final String cluster;
 
   Notifier(Loop loop, List<Alertmanager> targets, String cluster) {
-    targets.forEach(target -> outboxes.add(new Outbox(loop, target, cluster, outboxes.size())));
+    this.cluster = cluster;
+    targets.forEach(target -> outboxes.add(new Outbox(loop, target, outboxes.size())));
+  }
+
+  String cluster() {
+    return cluster;
   }
 
   void send(Notice notice, boolean isNews) {
@@ -27,6 +34,10 @@ final class Notifier {
         outboxes.get(number).add(notice, true);
       }
     }
+  }
+
+  void resolve(Orphans.Orphan orphan, long sendBy) {
+    sendOnce(new Notice(orphan.subject(), "{}", orphan.age(), Duration.ZERO, sendBy, new BitSet(0)));
   }
 
   boolean anyHas(BitSet takers) {

@@ -9,14 +9,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MappingIterator;
 
 /**
- * Finds one Alertmanager's <em>orphans</em>: this cluster's alarms that fire there, though no
+ * Finds one Alertmanager's <em>orphans</em>: alarms of this cluster or a predecessor that fire there, though no
  * gateway repeats them any more (S31). The history cannot tell what fires, since no alarm waits for
  * it, and its writers may disagree. The price is that each gateway reads the whole list.
  */
@@ -38,18 +40,18 @@ final class Orphans {
   /** The others are left for the next reading. */
   private static final int MOST_AT_ONCE = 10_000;
 
-  record Orphan(Notice.Subject subject, Duration age) {}
+  record Orphan(Notice.Subject subject, Duration age, Duration silence) {}
 
   private final Loop loop;
   private final Alertmanager source;
-  private final String cluster;
+  private final Supplier<Set<String>> clusters;
   private final Consumer<List<Orphan>> taker;
   private boolean failing;
 
-  Orphans(Loop loop, Alertmanager source, String cluster, Consumer<List<Orphan>> taker) {
+  Orphans(Loop loop, Alertmanager source, Supplier<Set<String>> clusters, Consumer<List<Orphan>> taker) {
     this.loop = loop;
     this.source = source;
-    this.cluster = cluster;
+    this.clusters = clusters;
     this.taker = taker;
   }
 
@@ -59,7 +61,8 @@ final class Orphans {
 
   private void look() {
     long began = loop.nanoTime();
-    loop.adopt(source.list(this::read))
+    Set<String> wanted = clusters.get();
+    loop.adopt(source.list((json, date) -> read(json, date, wanted)))
         .whenComplete((found, failure) -> {
           if (failure != null && !failing) {
             LOG.warn(
@@ -78,17 +81,18 @@ final class Orphans {
         });
   }
 
-  private List<Orphan> read(InputStream json, Instant date) {
+  private List<Orphan> read(InputStream json, Instant date, Set<String> wanted) {
     List<Orphan> found = new ArrayList<>();
     try (MappingIterator<JsonNode> all = Labels.JSON.readerFor(JsonNode.class).readValues(json)) {
       while (found.size() < MOST_AT_ONCE && all.hasNext()) {
         JsonNode alarm = all.next();
-        if (alarm.path("labels").path(Notice.CLUSTER).asString("").equals(cluster)
+        if (wanted.contains(alarm.path("labels").path(Notice.CLUSTER).asString(""))
             && timeOf(alarm, "updatedAt").isBefore(date.minus(SILENCE))) {
           Map<String, String> labels = new HashMap<>();
           alarm.path("labels").forEachEntry((name, value) -> labels.put(name, value.asString()));
           Duration age = Duration.between(timeOf(alarm, "startsAt"), date);
-          found.add(new Orphan(Notice.Subject.of(labels), age));
+          Duration silence = Duration.between(timeOf(alarm, "updatedAt"), date);
+          found.add(new Orphan(Notice.Subject.of(labels), age, silence));
         }
       }
     }

@@ -33,7 +33,6 @@ final class Outbox {
 
   private final Loop loop;
   private final Alertmanager target;
-  private final String cluster;
   private final int number;
   private final SequencedMap<Notice.Subject, Notice> waiting = new LinkedHashMap<>();
 
@@ -45,10 +44,9 @@ final class Outbox {
   private long sent;
   private long failures;
 
-  Outbox(Loop loop, Alertmanager target, String cluster, int number) {
+  Outbox(Loop loop, Alertmanager target, int number) {
     this.loop = loop;
     this.target = target;
-    this.cluster = cluster;
     this.number = number;
   }
 
@@ -95,7 +93,7 @@ final class Outbox {
   private void post(List<Notice> batch, Instant time) {
     byte[] body =
         Labels.JSON.writeValueAsBytes(
-            batch.stream().map(notice -> notice.toJson(cluster, time)).toList());
+            batch.stream().map(notice -> notice.toJson(time)).toList());
     loop.adopt(target.post(body))
         .whenComplete((date, failure) -> {
           if (failure != null) {

@@ -9,7 +9,13 @@ import org.jspecify.annotations.Nullable;
  * Unlike a view, it finds its tables by name at each run, so no schema change depends on it.
  */
 @Since(6)
-public record Alert(long id, long databaseId, String name, Rule rule, boolean paused, @Nullable Predecessor predecessor) {
+public record Alert(
+    long id,
+    long databaseId,
+    String name,
+    Rule rule,
+    boolean paused,
+    @Nullable Predecessor predecessor) {
   /** The cluster whose place the alert took when it was attached, and the time of that. */
   @Since(6)
   public record Predecessor(String cluster, long replacedAtMillis) {}

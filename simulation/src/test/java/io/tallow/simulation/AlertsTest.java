@@ -64,7 +64,16 @@ class AlertsTest extends SqlStage {
         .singleElement()
         .satisfies(alarm -> {
           assertThat(alarm.labels())
-              .isEqualTo(Map.of("alertname", "hot", "database", "south", "tallow_cluster", "simulated", "farm", "a"));
+              .isEqualTo(
+                  Map.of(
+                      "alertname",
+                      "hot",
+                      "database",
+                      "south",
+                      "tallow_cluster",
+                      "simulated",
+                      "farm",
+                      "a"));
           assertThat(alarm.annotations()).isEqualTo(Map.of("oil", "90"));
         });
     oil("a", 20);
@@ -503,17 +512,22 @@ class AlertsTest extends SqlStage {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anAttachEndsTheAlarmsOfASiteThatFellSilentBeforeIt(boolean firstLives, @TempDir Path folder) {
+  void anAttachEndsTheAlarmsOfASiteThatFellSilentBeforeIt(
+      boolean firstLives, @TempDir Path folder) {
     fire();
     oil("b", 90);
     pass(2);
     StageArchive archive = StageArchive.start(stage, folder);
     List<SimulatedAlertmanager.Alarm> firsts = manager.firing("hot");
     var second =
-        new SqlStage(new Stage(2, null, cluster -> {
-          cluster.runsAlerts = true;
-          cluster.alertmanager.cluster = "second";
-        })) {};
+        new SqlStage(
+            new Stage(
+                2,
+                null,
+                cluster -> {
+                  cluster.runsAlerts = true;
+                  cluster.alertmanager.cluster = "second";
+                })) {};
     SimulatedAlertmanager shared = second.stage.cluster.alertmanager;
     shared.skew = Duration.ofHours(3);
     shared.watch(_ -> assertThat(shared.firing("hot", "farm")).contains("a"));
@@ -618,7 +632,18 @@ class AlertsTest extends SqlStage {
     assertThat(resolved)
         .isNotEmpty()
         .allMatch(alarm ->
-            alarm.labels().equals(Map.of("alertname", "hot", "database", "south", "tallow_cluster", "simulated", "farm", "x")));
+            alarm
+                .labels()
+                .equals(
+                    Map.of(
+                        "alertname",
+                        "hot",
+                        "database",
+                        "south",
+                        "tallow_cluster",
+                        "simulated",
+                        "farm",
+                        "x")));
   }
 
   @Test

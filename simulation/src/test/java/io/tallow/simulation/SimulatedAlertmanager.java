@@ -81,7 +81,8 @@ final class SimulatedAlertmanager {
       @Override
       public CompletableFuture<Instant> post(byte[] alerts) {
         if (delayed.remove(gateway)) {
-          late.add(() -> JSON.readTree(alerts).forEach(alarm -> take(alarm, gateway.address().toString())));
+          late.add(() ->
+              JSON.readTree(alerts).forEach(alarm -> take(alarm, gateway.address().toString())));
           return CompletableFuture.failedFuture(new IOException("request timed out"));
         }
         return answer(
@@ -142,7 +143,10 @@ final class SimulatedAlertmanager {
     long start = Math.min(old.startsAt(), next.startsAt());
     long end = fires(old) && !fires(next) ? next.endsAt() : Math.max(old.endsAt(), next.endsAt());
     JsonNode listed =
-        next.listed().deepCopy().asObject().put("startsAt", Instant.EPOCH.plusNanos(start).toString());
+        next.listed()
+            .deepCopy()
+            .asObject()
+            .put("startsAt", Instant.EPOCH.plusNanos(start).toString());
     return new Alarm(next.labels(), next.annotations(), start, end, next.sender(), listed);
   }
 

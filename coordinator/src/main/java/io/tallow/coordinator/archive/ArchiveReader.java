@@ -72,6 +72,7 @@ final class ArchiveReader {
                     loop.offload(() ->
                         new ArchivedTables(
                             replay(read.getKey(), rounds, point),
+                            requireNonNull(rounds.getFirst().base()).clusterId(),
                             point.history(),
                             new InHistory(history.files(), read.getValue())))));
   }

@@ -44,6 +44,7 @@ public final class Archivist {
   private final Environment environment;
   private final CoordinatorClient leader;
   private final Supplier<Committed> committed;
+  private final String clusterId;
   private final RecentEntries recent;
   private final ArchiveReader reader;
   private @Nullable Rounds rounds;
@@ -53,12 +54,20 @@ public final class Archivist {
   private @Nullable CompletableFuture<Capture> wanted;
 
   public Archivist(
-      Environment environment, CoordinatorClient leader, Supplier<Committed> committed) {
+      Environment environment,
+      CoordinatorClient leader,
+      Supplier<Committed> committed,
+      String clusterId) {
     this.environment = environment;
     this.leader = leader;
     this.committed = committed;
+    this.clusterId = clusterId;
     recent = new RecentEntries(environment.loop());
     reader = new ArchiveReader(environment.loop());
+  }
+
+  String clusterId() {
+    return clusterId;
   }
 
   /** Applies an entry as {@link Committed#apply} does, and notes what the archive needs of it. */

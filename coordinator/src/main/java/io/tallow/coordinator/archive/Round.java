@@ -34,7 +34,7 @@ public record Round(
 
   /** The files with the whole catalog and all the holdings, as of the round's own checkpoint. */
   @Since(6)
-  record Base(String catalog, String holdings) {}
+  record Base(String catalog, String holdings, String clusterId) {}
 
   boolean followsAGap() {
     return firstStamp == 0;

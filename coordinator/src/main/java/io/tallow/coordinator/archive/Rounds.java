@@ -345,7 +345,8 @@ final class Rounds {
                 .write(number, checkpoint.snapshot()::encode)
                 .thenCombine(
                     history.write(number, () -> Codec.encode(needed)),
-                    (catalog, whole) -> Optional.of(new Round.Base(catalog, whole)));
+                    (catalog, whole) ->
+                        Optional.of(new Round.Base(catalog, whole, archivist.clusterId())));
     return base.thenCompose(
             whole -> {
               var round =

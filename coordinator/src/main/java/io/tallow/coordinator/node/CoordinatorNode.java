@@ -108,7 +108,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
             this::warnPeers);
     var client = new CoordinatorClient(loop, environment.network(), config.coordinators());
     presence = new Presence(loop, client, this::state);
-    archivist = new Archivist(environment, client, () -> committed);
+    archivist = new Archivist(environment, client, () -> committed, config.clusterId());
   }
 
   private CompletableFuture<?> warnPeers() {

@@ -30,13 +30,15 @@ public final class ArchivedTables {
   }
 
   private final Checkpoint checkpoint;
+  private final String clusterId;
   private final String history;
   private final Places places;
   private final List<BackupIndex.Member> members = new ArrayList<>();
   private final List<TableCopy> withoutParts = new ArrayList<>();
 
-  public ArchivedTables(Checkpoint checkpoint, String history, Places places) {
+  public ArchivedTables(Checkpoint checkpoint, String clusterId, String history, Places places) {
     this.checkpoint = checkpoint;
+    this.clusterId = clusterId;
     this.history = history;
     this.places = places;
     checkpoint
@@ -55,7 +57,7 @@ public final class ArchivedTables {
             null,
             history,
             withoutParts.size(),
-            null,
+            clusterId,
             TimeUnit.NANOSECONDS.toMillis(checkpoint.wallNanos()),
             members,
             checkpoint.tokens(),

@@ -41,7 +41,7 @@ record ChangeAlert(SchemaChange.OfAlert request) implements Task.First {
                 create.name(),
                 create.rule(),
                 old != null && old.paused(),
- old == null ? null : old.predecessor());
+                old == null ? null : old.predecessor());
         context
             .room()
             .require(databaseId, CatalogBytes.of(alert) - (old == null ? 0 : CatalogBytes.of(old)));

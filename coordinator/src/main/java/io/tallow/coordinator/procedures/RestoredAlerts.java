@@ -26,14 +26,18 @@ record RestoredAlerts(Context context, BackupIndex.Header header, boolean keepsR
     List<Change> changes = new ArrayList<>();
     String source = requireNonNullElse(header.clusterId(), "");
     Alert.Predecessor predecessor =
-        keepsRunning && !source.isEmpty() ? new Alert.Predecessor(source, TimeUnit.NANOSECONDS.toMillis(context.wallNanos())) : null;
+        keepsRunning && !source.isEmpty()
+            ? new Alert.Predecessor(source, TimeUnit.NANOSECONDS.toMillis(context.wallNanos()))
+            : null;
     long bytes = 0;
     for (Alert old : requireNonNullElse(header.alerts(), List.<Alert>of())) {
       Long databaseId = newIds.get(old.databaseId());
       if (databaseId != null) {
         long id = firstAlertId + changes.size();
         boolean paused = old.paused() || !keepsRunning;
-        changes.add(new Change.AlertSet(new Alert(id, databaseId, old.name(), old.rule(), paused, predecessor)));
+        changes.add(
+            new Change.AlertSet(
+                new Alert(id, databaseId, old.name(), old.rule(), paused, predecessor)));
         bytes += CatalogBytes.of(old);
       }
     }

@@ -265,7 +265,9 @@ final class Alarms {
     }
   }
 
-  /** Whether each Alertmanager has this alarm from here, or whole results have long lacked its row. */
+  /**
+   * Whether each Alertmanager has this alarm from here, or whole results have long lacked its row.
+   */
   boolean answersFor(String key) {
     Alarm own = byKey.get(key);
     return own == null
@@ -428,7 +430,9 @@ final class Alarms {
   }
 
   private void sendFiring(Alarm alarm, long time, boolean isNews) {
-    setting.notifier().send(notice(alarm, time, setting.life(), 2 * REPEAT_NANOS, alarm.raised), isNews);
+    setting
+        .notifier()
+        .send(notice(alarm, time, setting.life(), 2 * REPEAT_NANOS, alarm.raised), isNews);
   }
 
   /** It takes the place of the alarm's earlier one. */
@@ -438,7 +442,13 @@ final class Alarms {
       alarm.notice.withdraw();
     }
     alarm.notice =
-        new Notice(subject, alarm.details, Duration.ofNanos(time - alarm.since), life, now() + withinNanos, takers);
+        new Notice(
+            subject,
+            alarm.details,
+            Duration.ofNanos(time - alarm.since),
+            life,
+            now() + withinNanos,
+            takers);
     return alarm.notice;
   }
 

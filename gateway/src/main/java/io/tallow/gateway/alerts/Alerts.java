@@ -74,7 +74,8 @@ public final class Alerts {
     router
         .loop()
         .execute(() ->
-            alertmanagers.forEach(each -> new Orphans(router.loop(), each, this::clusters, this::adopt).start()));
+            alertmanagers.forEach(
+                each -> new Orphans(router.loop(), each, this::clusters, this::adopt).start()));
     rota = new Rota(router);
     seen = router.mirror().current().alerts();
     router.serveEvaluators(this::answer);
@@ -188,7 +189,7 @@ public final class Alerts {
     Predicate<Orphan> hasNoAlert =
         orphan ->
             orphan.subject().cluster().equals(notifier.cluster())
- && !active.containsKey(nameOf(orphan))
+                && !active.containsKey(nameOf(orphan))
                 && !orphan.subject().alert().equals(Evaluation.FAILING);
     if (orphans.stream().anyMatch(hasNoAlert)) {
       router

@@ -130,12 +130,7 @@ final class Evaluation implements History.Follower {
     phase = Rota.hash(database, name);
     alarms =
         new Alarms(
-            new Alarms.Setting(
-                loop,
-                notifier,
-                LIFE,
-                () -> memory.open(database),
-                history::add),
+            new Alarms.Setting(loop, notifier, LIFE, () -> memory.open(database), history::add),
             database,
             name);
     // It must be raised when there is no memory left for alarms, and it is only one.
@@ -143,11 +138,7 @@ final class Evaluation implements History.Follower {
     ownAlarm =
         new Alarms(
             new Alarms.Setting(
-                loop,
-                notifier,
-                LIFE_OF_A_FAILURE,
-                () -> unlimited.open(database),
-                _ -> true),
+                loop, notifier, LIFE_OF_A_FAILURE, () -> unlimited.open(database), _ -> true),
             database,
             FAILING);
   }
@@ -248,7 +239,9 @@ final class Evaluation implements History.Follower {
       }
       return;
     }
-    alarms.adopt(orphan.subject().key(), router.checkedWallNanos() - TimeUnit.NANOSECONDS.convert(orphan.age()));
+    alarms.adopt(
+        orphan.subject().key(),
+        router.checkedWallNanos() - TimeUnit.NANOSECONDS.convert(orphan.age()));
     if (nextRunAt - loop.nanoTime() > WHILE_ENDING.toNanos() && alarms.areEnding()) {
       schedule(alert, WHILE_ENDING);
     }

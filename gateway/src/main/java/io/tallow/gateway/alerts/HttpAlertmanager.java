@@ -84,7 +84,8 @@ public final class HttpAlertmanager implements Alertmanager {
         });
   }
 
-  private <T> T read(BiFunction<InputStream, Instant, T> reader) throws IOException, InterruptedException {
+  private <T> T read(BiFunction<InputStream, Instant, T> reader)
+      throws IOException, InterruptedException {
     String query = "?filter=" + URLEncoder.encode("database=~\".+\"", StandardCharsets.UTF_8);
     HttpResponse<InputStream> reply =
         Shared.CLIENT.send(request(query).build(), HttpResponse.BodyHandlers.ofInputStream());
@@ -106,7 +107,8 @@ public final class HttpAlertmanager implements Alertmanager {
         .headers()
         .firstValue("Date")
         .map(date -> DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from))
-        .orElseThrow(() -> new TallowException(ErrorCode.UNAVAILABLE, "the reply has no Date header"));
+        .orElseThrow(
+            () -> new TallowException(ErrorCode.UNAVAILABLE, "the reply has no Date header"));
   }
 
   @Override

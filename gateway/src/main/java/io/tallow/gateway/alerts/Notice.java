@@ -22,7 +22,10 @@ final class Notice {
       Map<String, String> key = new HashMap<>(labels);
       key.keySet().removeAll(Set.of(CLUSTER, DATABASE, ALERT));
       return new Subject(
-          labels.getOrDefault(CLUSTER, ""), labels.getOrDefault(DATABASE, ""), labels.getOrDefault(ALERT, ""), Labels.write(key));
+          labels.getOrDefault(CLUSTER, ""),
+          labels.getOrDefault(DATABASE, ""),
+          labels.getOrDefault(ALERT, ""),
+          Labels.write(key));
     }
 
     Map<String, String> labels() {

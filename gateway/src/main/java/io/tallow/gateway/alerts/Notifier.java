@@ -37,7 +37,8 @@ final class Notifier {
   }
 
   void resolve(Orphans.Orphan orphan, long sendBy) {
-    sendOnce(new Notice(orphan.subject(), "{}", orphan.age(), Duration.ZERO, sendBy, new BitSet(0)));
+    sendOnce(
+        new Notice(orphan.subject(), "{}", orphan.age(), Duration.ZERO, sendBy, new BitSet(0)));
   }
 
   boolean anyHas(BitSet takers) {

@@ -18,9 +18,10 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MappingIterator;
 
 /**
- * Finds one Alertmanager's <em>orphans</em>: alarms of this cluster or a predecessor that fire there, though no
- * gateway repeats them any more (S31). The history cannot tell what fires, since no alarm waits for
- * it, and its writers may disagree. The price is that each gateway reads the whole list.
+ * Finds one Alertmanager's <em>orphans</em>: alarms of this cluster or a predecessor that fire
+ * there, though no gateway repeats them any more (S31). The history cannot tell what fires, since
+ * no alarm waits for it, and its writers may disagree. The price is that each gateway reads the
+ * whole list.
  */
 final class Orphans {
   private static final Logger LOG = LoggerFactory.getLogger(Orphans.class);
@@ -32,8 +33,8 @@ final class Orphans {
   private static final Duration LONGEST_REST = Duration.ofMinutes(5);
 
   /**
-   * Longer than any gap between repeats. A clock that jumps can make an alarm an orphan too soon, which
-   * is harmless: only a run that lacks its row resolves it.
+   * Longer than any gap between repeats. A clock that jumps can make an alarm an orphan too soon,
+   * which is harmless: only a run that lacks its row resolves it.
    */
   private static final Duration SILENCE = Duration.ofSeconds(25);
 
@@ -48,7 +49,11 @@ final class Orphans {
   private final Consumer<List<Orphan>> taker;
   private boolean failing;
 
-  Orphans(Loop loop, Alertmanager source, Supplier<Set<String>> clusters, Consumer<List<Orphan>> taker) {
+  Orphans(
+      Loop loop,
+      Alertmanager source,
+      Supplier<Set<String>> clusters,
+      Consumer<List<Orphan>> taker) {
     this.loop = loop;
     this.source = source;
     this.clusters = clusters;

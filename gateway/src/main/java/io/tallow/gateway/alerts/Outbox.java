@@ -92,8 +92,7 @@ final class Outbox {
 
   private void post(List<Notice> batch, Instant time) {
     byte[] body =
-        Labels.JSON.writeValueAsBytes(
-            batch.stream().map(notice -> notice.toJson(time)).toList());
+        Labels.JSON.writeValueAsBytes(batch.stream().map(notice -> notice.toJson(time)).toList());
     loop.adopt(target.post(body))
         .whenComplete((date, failure) -> {
           if (failure != null) {

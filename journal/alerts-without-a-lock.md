@@ -127,6 +127,10 @@ The cluster's id was in `generatorURL`, which is no part of an alarm's identity.
 | An attach inherits the label | Not built. A rehearsal would resolve the real site's alarms. |
 | An attached alert records its predecessor, and ends its alarms that nobody has repeated since the attach | Chosen. A site that lives repeats within 20 s, so a copy leaves its alarms alone, even through a later outage. |
 
+We guessed that the archive knew its cluster's id. The simulator's test of two sites showed that it did not, so each chain's base now records it.
+That test passes. In the one hand-over between real servers, on an overloaded machine, the alarm never had a gap, but the old site's still fired when the run ended, 110 s after the attach.
+The long rest after a slow first reading of the list would explain that, but it was not confirmed.
+
 ## Cost and delay
 
 `tallow bench fleet --scale 0.1 --stored 300 --alerts 1000` ran on nine quiet cores, with 15 nodes and three gateways. A script paused and resumed all alerts, and took the nodes' processor time over 15 s each time:

@@ -1,5 +1,9 @@
 package io.tallow.simulation;
 
+import static io.tallow.simulation.SqlStage.DATABASE;
+import static io.tallow.simulation.SqlStage.days;
+import static io.tallow.simulation.SqlStage.tableWithTtl;
+import static io.tallow.simulation.SqlStage.viewWithTtl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.version.ManifestVersions;
@@ -9,36 +13,35 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cluster restores a later one's backup only if it can read all of it. */
-final class BackupVersionsTest extends SqlStage {
+final class BackupVersionsTest {
   @TempDir Path folder;
 
-  /** Only the last table has rows, and so a manifest. */
-  @BeforeEach
-  void backUpAtTheNewestVersion() {
-    run(
-        "CREATE TABLE first (id SERIAL PRIMARY KEY, name TEXT UNIQUE)",
-        "ALTER TABLE first ALTER id RESTART WITH 1000",
-        tableWithTtl("1 year"),
-        viewWithTtl("none"),
-        days(1, 60));
-    awaitUpkeep();
-    run(days(61, 100));
-    assertThat(stage.run(new Operation.Backup(DATABASE, folder.toString())).failure()).isNull();
+  /** Its objects can have small pages, from which 0.5.1 would give wrong answers. */
+  @Test
+  void versionFiveRefusesABackupOfVersionSix() {
+    backUpAt(6);
+    assertRefusedAtVersionFive(restore());
+    assertRefusedAtVersionFive(
+        new Operation.RestoreAll(List.of(DATABASE), folder.toString(), 1, null));
   }
 
-  @Test
-  void versionFiveRestoresABackupOfVersionSix() {
-    Stage older = Stage.heldAtVersion(5);
-    var reader = new TextClient(older.world, older.cluster);
+  @ParameterizedTest
+  @CsvSource({"5, 5", "5, 6", "6, 6"})
+  void aBackupIsRestoredAtItsVersionOrALaterOne(int madeAt, int restoredAt) {
+    backUpAt(madeAt);
+    Stage other = Stage.heldAtVersion(restoredAt);
+    var reader = new TextClient(other.world, other.cluster);
 
-    assertThat(older.run(restore()).failure()).isNull();
+    assertThat(other.run(restore()).failure()).isNull();
 
     for (String table : new String[] {"t", "v"}) {
       assertThat(
@@ -50,22 +53,42 @@ final class BackupVersionsTest extends SqlStage {
                 .decide("copy", "INSERT INTO first (name) VALUES ('a') RETURNING id")
                 .rows()
                 .rows())
-        .hasToString("[[1000]]");
-    assertThat(older.state().version()).isEqualTo(5);
+        .hasToString(madeAt == 5 ? "[[1]]" : "[[1000]]");
+    assertThat(other.state().version()).isEqualTo(restoredAt);
   }
 
-  /** Version 6 adds no format that version 5 lacks, so the test makes one up. */
+  /** Version 6 adds no version of the manifest, so the test makes one up. */
   @Test
   void aBackupThatNeedsALaterVersionIsRefusedBeforeAnyTableIsMade() throws IOException {
+    backUpAt(5);
     raiseTheFormatOfTheManifest();
+    assertRefusedAtVersionFive(restore());
+  }
+
+  /** Only the last table has rows, and so a manifest. */
+  private void backUpAt(int version) {
+    var source = new SqlStage(Stage.heldAtVersion(version)) {};
+    source.run("CREATE TABLE first (id SERIAL PRIMARY KEY, name TEXT UNIQUE)");
+    if (version > 5) {
+      source.run("ALTER TABLE first ALTER id RESTART WITH 1000");
+    }
+    source.run(tableWithTtl("1 year"), viewWithTtl("none"), days(1, 60));
+    source.awaitUpkeep();
+    source.run(days(61, 100));
+    assertThat(source.stage.run(new Operation.Backup(DATABASE, folder.toString())).failure())
+        .isNull();
+  }
+
+  private static void assertRefusedAtVersionFive(Operation restore) {
     Stage older = Stage.heldAtVersion(5);
 
-    long id = older.await(older.start(restore())).id();
+    long id = older.await(older.start(restore)).id();
     older.until(
         "its end", () -> older.ledger().result(id) != null || older.isAt("restore", "copy"));
 
     assertThat(older.ledger().result(id)).asString().contains("needs cluster version", "--turn-on");
     assertThat(older.state().catalog().findDatabase("copy")).isNull();
+    assertThat(older.state().catalog().findDatabase(DATABASE)).isNull();
     older.settle();
   }
 
@@ -73,7 +96,7 @@ final class BackupVersionsTest extends SqlStage {
     return new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.KEEP);
   }
 
-  /** Of the objects that a checkpoint makes, the manifest has the last name. */
+  /** Of a region's objects, the manifest has the last name. */
   private void raiseTheFormatOfTheManifest() throws IOException {
     Path manifest;
     try (Stream<Path> files = Files.walk(folder.resolve("data/regions"))) {

@@ -537,6 +537,7 @@ public sealed interface Backup extends Task {
         List<Token> tokens,
         BiFunction<BackupIndex, Long, CompletableFuture<List<BackupIndex.Part>>> parts,
         BooleanSupplier isOvertaken) {
+      int version = context.state().version();
       Task again = new WriteSchemas(job.catchingUp());
       if (isOvertaken.getAsBoolean()) {
         return context.next(again);
@@ -549,6 +550,7 @@ public sealed interface Backup extends Task {
               index.writeTables(
                   job,
                   clusterId,
+                  version,
                   job.startedAtMillis(),
                   schemas,
                   id -> parts.apply(index, id),

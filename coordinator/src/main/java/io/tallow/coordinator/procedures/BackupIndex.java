@@ -14,6 +14,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.version.Feature;
 import io.tallow.model.version.Since;
 import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.Archived;
@@ -47,7 +48,10 @@ import org.jspecify.annotations.Nullable;
  * they have in common. Each one's header is written last, and makes it complete.
  */
 record BackupIndex(BackupFolder folder) {
-  private static final int FORMAT = 2;
+  /** Its objects may have pages that 0.5.1 misreads. That release refuses the format. */
+  private static final int FORMAT = 3;
+
+  private static final int FORMAT_WITH_LARGE_PAGES = 2;
   private static final String FIRST_HEADER = "header";
   private static final String LATER_HEADERS = "headers";
   private static final String RETIRED_NUMBERS = "retired";
@@ -85,6 +89,15 @@ record BackupIndex(BackupFolder folder) {
 
     boolean isOf(Backup.Job job) {
       return BackupIndex.isOf(job.id(), edition);
+    }
+
+    /** A restore takes objects as they are, and the cluster must still be able to go back. */
+    void requireReadableAt(int clusterVersion) {
+      if (format > formatAt(clusterVersion)) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            "the backup needs cluster version 6; run `tallow cluster version --turn-on` first");
+      }
     }
 
     List<String> names() {
@@ -254,6 +267,7 @@ record BackupIndex(BackupFolder folder) {
   CompletableFuture<Header> writeTables(
       Backup.Job job,
       String clusterId,
+      int clusterVersion,
       long momentMillis,
       SequencedMap<Database, List<TableSchema>> databases,
       LongFunction<CompletableFuture<List<Part>>> parts,
@@ -279,12 +293,13 @@ record BackupIndex(BackupFolder folder) {
     Set<Long> ids = databases.keySet().stream().map(Database::id).collect(Collectors.toSet());
     List<Alert> own = alerts.stream().filter(alert -> ids.contains(alert.databaseId())).toList();
     List<Alert> stored = own.isEmpty() ? null : own;
+    int format = formatAt(clusterVersion);
     Header header =
         job.isWholeCluster()
             ? new Header(
-                FORMAT, null, edition, tables, clusterId, momentMillis, members, tokens, stored)
+                format, null, edition, tables, clusterId, momentMillis, members, tokens, stored)
             : new Header(
-                FORMAT,
+                format,
                 members.getFirst().database(),
                 edition,
                 tables,
@@ -500,6 +515,10 @@ record BackupIndex(BackupFolder folder) {
 
   CompletableFuture<Done> deleteHeader(int number) {
     return folder.delete(List.of(headerFile(number)));
+  }
+
+  private static int formatAt(int clusterVersion) {
+    return Feature.SMALL_PAGES.isOn(clusterVersion) ? FORMAT : FORMAT_WITH_LARGE_PAGES;
   }
 
   private static Header ofKnownFormat(Header header) {

@@ -300,6 +300,7 @@ final class CheckpointCopy {
                 groupingBy(
                     source -> source.region().tableId(),
                     mapping(source -> partOf(attempt, source), toList())));
+    int version = context.state().version();
     FolderCalls calls = context.folders();
     return calls.call(
         job.folder(),
@@ -307,6 +308,7 @@ final class CheckpointCopy {
             index.writeTables(
                 job,
                 context.config().clusterId(),
+                version,
                 TimeUnit.NANOSECONDS.toMillis(checkpoint.wallNanos()),
                 checkpoint.schemas(),
                 id -> completedFuture(parts.getOrDefault(id, List.of())),

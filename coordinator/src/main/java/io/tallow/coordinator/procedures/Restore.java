@@ -181,6 +181,7 @@ public sealed interface Restore extends Task {
 
     private Outcome<Task, Change> begin(Context context, RestoreSource found) {
       BackupIndex.Header header = found.header();
+      header.requireReadableAt(context.state().version());
       String wanted = requireNonNullElse(source, database);
       int place = header.database() != null && source == null ? 0 : header.names().indexOf(wanted);
       if (place < 0) {
@@ -219,6 +220,7 @@ public sealed interface Restore extends Task {
     }
 
     private Outcome<Task, Change> begin(Context context, BackupIndex.Header header) {
+      header.requireReadableAt(context.state().version());
       if (!header.names().equals(request.databases())) {
         throw new TallowException(
             ErrorCode.INVALID_VALUE, "the backup has changed since it was listed");

@@ -208,7 +208,9 @@ public final class Watchdog {
   private boolean canWait(NodeWatch node) {
     Stream<NodeWatch> silent =
         node.reply == null ? Stream.of(node) : node.host.nodes.stream().filter(NodeWatch::isDead);
-    return health.now - node.deadSince < Review.LONGEST_WAIT
+    // The wait includes the time that it took to miss the node.
+    long troubleBegan = Math.min(node.deadSince, node.silentFrom) - health.silence;
+    return health.now - troubleBegan < Review.LONGEST_WAIT
         && silent.flatMap(this::leaseOf).noneMatch(this::hasRegions);
   }
 

@@ -63,8 +63,10 @@ final class Candidacy {
   /** Whether a request for a vote may leave. A round begins with the pre-vote. */
   boolean mayAsk(boolean isPreVote) {
     Contenders field = contenders.get();
-    // The arbiter leaves an election to any coordinator whose log is as good.
-    boolean defers = config.isArbiter() ? field.hasBetterPeer() : field.isOutdone();
+    // The arbiter leaves an election to any coordinator whose log is as good. Members that have
+    // just started vote slowly (S15), so a rival's round could end just in time to depose a winner.
+    boolean defers =
+        (config.isArbiter() || !self.isAdmitted()) ? field.hasBetterPeer() : field.isOutdone();
     if ((defers && !isStalemate()) || (isPreVote && (votes.isResting() || awaitsLeader(field)))) {
       return false;
     }

@@ -22,6 +22,7 @@ final class Patience {
   private static final List<Duration> WAITS =
       IntStream.of(1, 1, 4, 8, 16, 30).mapToObj(USUAL::multipliedBy).toList();
 
+  private static final int STEPS_AT_START = 2;
   private static final int STEPS_BEFOREHAND = 4;
   private static final long STEP_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -39,6 +40,11 @@ final class Patience {
 
   Duration current() {
     return WAITS.get(steps());
+  }
+
+  /** A member that has just started has yet to hear whether its leader expects a full link. */
+  Duration atStart() {
+    return WAITS.get(Math.max(steps(), STEPS_AT_START));
   }
 
   /** This member has lost the leadership without giving it away. */

@@ -158,7 +158,7 @@ final class PeerWatch {
         peer.equals(lastLeader)
             ? roundTrips.allowanceForAny(self.listsArbiter() ? 2 : 1)
             : roundTrips.allowanceFor(peer);
-    return longer(patience.current(), forLink);
+    return longer(self.isAdmitted() ? patience.current() : patience.atStart(), forLink);
   }
 
   private boolean isPatientWith(String peer) {

@@ -50,3 +50,15 @@ Some 23 nodes could not serve yet, and 731 regions had to move back. The short w
 A restart of all coordinators took 11.5 to 13 s behind this link, of which about 7 passed before there was a leader. It took 16 s in one earlier run without the limit, before nodes left the asking to their deputies.
 The new leader took most nodes back for being 75 ms late, and paid a handshake for each. With 1.25 s allowed in its first 10 s, the restart took 11.0 s in one run, and 10,600 packets a second in place of 22,400.
 That run's blackout also took 41.5 s, without a storm. The target for the restart is 8 s, and is missed.
+
+## The first leader was deposed
+
+In two of 22 seeds of `FullLinkTest`, the first leader after the blackout lasted 1.2 s or less. Both causes lay in the election, before any patience had been raised.
+
+| Seed | Cause | Rule for a voter that is not yet admitted |
+|---|---|---|
+| 2 | Two voters stood at once. One passed its pre-vote 50 ms before the other won, and its higher term deposed the winner. | It leaves the election to the favourite, as the arbiter does. |
+| 15 | Both followers gave the leader up after 0.4 s, before a poll could tell them that it expected a full link. | It bears 1.6 s of silence, which also keeps the choice of the favourite steady. |
+
+With both rules, none of the 22 fails. The rules were not measured apart, and so few seeds cannot show that the race is gone: a voter that has yet to hear from the favourite still stands.
+In seeds 3 to 22, the first leader came about half a second later in the median. We had suspected recent changes to health and checkpoints, but neither trace involves them.

@@ -176,7 +176,7 @@ final class SqlTenant {
       violations.check(
           Invariant.RIGHT_OUTCOMES,
           (allowed.contains(null) && answer.status() / 100 == 4)
-              || answer.error().contains("needs a later cluster version"),
+              || (query.contains("max_gap") && answer.error().contains("a later cluster version")),
           () -> "%s: %s got %s".formatted(database, query, answer));
       return;
     }

@@ -279,3 +279,4 @@ These record their own builds. [Performance](../docs/reference/performance.md) h
 - [What the first fixes of 0.6.0 cost](what-the-first-fixes-of-0.6.0-cost.md)
 - [Beside the peers, with summaries of chunks](beside-the-peers-with-summaries.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Figures of the sixth release](figures-of-the-sixth-release.md)

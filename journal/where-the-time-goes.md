@@ -65,6 +65,7 @@ After a blackout, moves also open regions, so the last opening is given by the l
 In calm, the nodes write 124 MB a second to the disk, and 244 MB a second cross the loopback. Each storage node pauses every 2.6 s, for 7 ms at the median.
 
 Two other kills were blind for 1.27 and 1.34 s, the second on the leader's host, and a stall for 1.31 s. In all four, 95 to 100% of the regions were already open on an heir.
+[Later runs without the trace](figures-of-the-sixth-release.md) took about 0.8 s, so the measuring may have slowed these.
 Storage loops double their work before any region has moved. The probes and the 40 schema changes arrive then, and we did not tell them apart.
 
 ## The probes were in the steady figures

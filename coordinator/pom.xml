@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tallow</groupId>
     <artifactId>tallow</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>tallow-coordinator</artifactId>
   <description>Replicated cluster state and its procedures</description>

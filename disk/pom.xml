@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tallow</groupId>
     <artifactId>tallow</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>tallow-disk</artifactId>
   <description>The disk node, and its log and object clients</description>

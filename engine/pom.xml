@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tallow</groupId>
     <artifactId>tallow</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>tallow-engine</artifactId>
   <description>One region: memtable, codecs, blocks, scans and compaction</description>

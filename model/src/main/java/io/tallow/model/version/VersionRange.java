@@ -2,7 +2,7 @@ package io.tallow.model.version;
 
 /** The cluster versions that a build can run at. Both ends are included. */
 public record VersionRange(int oldest, int newest) {
-  public static final VersionRange OF_THIS_BUILD = new VersionRange(5, 6);
+  public static final VersionRange OF_THIS_BUILD = new VersionRange(5, 7);
 
   public boolean contains(int version) {
     return oldest <= version && version <= newest;

@@ -352,7 +352,40 @@ final class CatalogSizeTest {
     assertThat(senders).singleElement().isNotEqualTo(stage.leader().address());
   }
 
-  private CoordinatorClient clientOn(Environment environment) {
+  @ParameterizedTest(name = "readers that stop after a page: {0}")
+  @ValueSource(ints = {0, 12})
+  void manyGatewaysThatConfirmALargeCatalogAllGetIt(int quitters) {
+    makeWideTables(20);
+    List<CompletableFuture<CatalogDelta>> reads = new ArrayList<>();
+    for (int reader = 0; reader < quitters + 24; reader++) {
+      change(Stage.addColumn("before_" + reader));
+      var request = new FetchCatalog(reader, true, 0);
+      if (reader < quitters) {
+        stage.ask(request.at(CatalogDelta.Page.FIRST));
+      } else {
+        reads.add(CatalogReader.WHOLE.read(request, this::askSlowly));
+      }
+    }
+
+    stage.until("all have read it", () -> reads.stream().allMatch(CompletableFuture::isDone));
+    for (int reader = 0; reader < reads.size(); reader++) {
+      String column = "before_" + (quitters + reader);
+      assertThat(reads.get(reader).join().tables())
+          .filteredOn(table -> table.name().equals("fleet"))
+          .singleElement()
+          .matches(table -> table.columns().stream().anyMatch(each -> each.name().equals(column)));
+    }
+  }
+
+  private CompletableFuture<CatalogDelta> askSlowly(FetchCatalog request) {
+    var due = new CompletableFuture<CatalogDelta>();
+    stage.world.schedule(
+        CatalogDelta.Page.FIRST.equals(request.page()) ? Duration.ZERO : Duration.ofSeconds(2),
+        () -> stage.ask(request).thenAccept(due::complete));
+    return due;
+  }
+
+private CoordinatorClient clientOn(Environment environment) {
     return new CoordinatorClient(
         environment.loop(),
         environment.network(),

@@ -23,12 +23,16 @@ import org.jspecify.annotations.Nullable;
  * Answers requests for the catalog, and cuts a large answer into pages. It keeps such an edition
  * while it is being read, so that all its pages show one moment, and gateways that start together
  * share it. Its pages only refer to what the catalog holds anyway.
+ *
+ * <p>A reader that loses its edition starts again, and would take another reader's. So once all
+ * places are taken, editions are made at a slow pace, each for all who have asked meanwhile.
  */
 public final class CatalogPages {
   /** As {@link CatalogBytes} counts. A page has at least one entry. */
   private static final int PAGE_BYTES = 2 << 20;
 
   private static final int MOST_EDITIONS = 8;
+  private static final Duration GAP_WHEN_FULL = Duration.ofMillis(500);
   public static final Duration SHARED_FOR = Duration.ofSeconds(3);
   private static final Duration KEPT_FOR = Duration.ofSeconds(10);
 
@@ -61,6 +65,11 @@ public final class CatalogPages {
   /** By id, the one that was last read at the end. */
   private final SequencedMap<Long, Edition> editions = new LinkedHashMap<>();
 
+  private @Nullable CompletableFuture<Edition> awaited;
+
+  /** The earliest index among those who wait. */
+  private long awaitedSince;
+
   public CatalogPages(Loop loop, CatalogHistory history) {
     this.loop = loop;
     this.history = history;
@@ -80,27 +89,55 @@ public final class CatalogPages {
   /** The whole answer, if it is small or the asker takes no pages. */
   public CompletableFuture<CatalogDelta> firstPage(FetchCatalog request) {
     long since = history.reaches(request.sinceIndex()) ? request.sinceIndex() : 0;
-    Edition edition =
+    Edition shared =
         request.linearizable()
             ? null
             : shared(since, Math.max(request.sinceIndex(), request.referredAt() - 1));
-    if (edition == null) {
+    if (request.page() == null) {
+      return completedFuture(shared == null ? history.since(request.sinceIndex()) : shared.whole);
+    }
+    if (shared != null) {
+      return shared.page(0);
+    }
+    if (awaited == null || since > awaitedSince) {
       CatalogDelta whole = history.since(request.sinceIndex());
       List<CatalogDelta> pages = new Cutter(whole).cut();
       if (pages.size() == 1) {
-        return request.page() == null ? completedFuture(whole) : packed(whole);
+        return packed(whole);
       }
-      long id = loop.random().nextLong(1, Long.MAX_VALUE);
-      for (int number = 0; number < pages.size(); number++) {
-        pages.set(number, pages.get(number).as(new CatalogDelta.Page(id, number, pages.size())));
+      if (editions.size() < MOST_EDITIONS) {
+        return publish(since, whole, pages).page(0);
       }
-      edition = new Edition(since, whole, pages);
-      keep(id, edition);
     }
-    return request.page() == null ? completedFuture(edition.whole) : edition.page(0);
+    return nextEdition(since).thenCompose(edition -> edition.page(0));
   }
 
-  private CompletableFuture<CatalogDelta> packed(CatalogDelta answer) {
+  /** It is made after all have asked, and a delta serves any gateway between its two ends (S5). */
+  private CompletableFuture<Edition> nextEdition(long since) {
+    awaitedSince = awaited == null ? since : Math.min(awaitedSince, since);
+    if (awaited == null) {
+      awaited =
+          loop.sleep(GAP_WHEN_FULL)
+              .thenApply(_ -> {
+                awaited = null;
+                CatalogDelta whole = history.since(awaitedSince);
+                return publish(awaitedSince, whole, new Cutter(whole).cut());
+              });
+    }
+    return awaited;
+  }
+
+  private Edition publish(long since, CatalogDelta whole, List<CatalogDelta> pages) {
+    long id = loop.random().nextLong(1, Long.MAX_VALUE);
+    for (int number = 0; number < pages.size(); number++) {
+      pages.set(number, pages.get(number).as(new CatalogDelta.Page(id, number, pages.size())));
+    }
+    var edition = new Edition(since, whole, pages);
+    keep(id, edition);
+    return edition;
+  }
+
+private CompletableFuture<CatalogDelta> packed(CatalogDelta answer) {
     boolean isSmall = answer.page() == null && answer.routes().size() < FEWEST_PACKED_ROUTES;
     return isSmall
         ? completedFuture(answer)

@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import io.tallow.wire.RegionRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +63,27 @@ final class EmptyingTest extends SqlStage {
   }
 
   @Test
+  void aLeaderThatDiesAfterTheCountDoesNotLeaveTheTableHeld() {
+    var struck = new AtomicBoolean();
+    stage
+        .world
+        .links()
+        .observeWith((_, request, _, _) -> {
+          if (request instanceof RegionRequest.SettleCorrection && !struck.getAndSet(true)) {
+            stage.killForAWhile(stage.leader(), Duration.ofSeconds(1));
+          }
+        });
+    var deletion = delete();
+    stage.until("the leader dies", struck::get);
+
+    assertThat(stage.world.runUntil(() -> !isHeld(), Duration.ofSeconds(3))).isTrue();
+    stage.await(deletion);
+    assertThat(client.untilDecided(this::delete).error()).isEmpty();
+    assertThat(reported()).isEqualTo(written);
+    assertThat(count("t")).isZero();
+  }
+
+@Test
   void itNeedsNoRoomOnTheDisks() {
     var lines = new StringBuilder();
     while (written < 5000) {

@@ -76,7 +76,8 @@ public final class Corrector {
   public CompletableFuture<RegionRequest.Prepared> prepare(
       Region region, RegionRequest.PrepareCorrection request) {
     Work work = workOn(region, request.id());
-    if (work.id != request.id() || work.isEnded) {
+    // A count changes nothing, and a new leader repeats one that the last had already settled.
+    if (work.id != request.id() || (work.isEnded && !request.onlyCounts())) {
       throw unavailable(region, "is past this correction");
     }
     var reply = new CompletableFuture<RegionRequest.Prepared>();

@@ -1,5 +1,13 @@
 package io.tallow.client;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.net.ServerSocket;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,6 +26,20 @@ class PortsTest {
         IntStream.range(first, first + 40).forEach(ports::add);
       }
       assertThat(ports).doesNotHaveDuplicates();
+    }
+  }
+
+@Test
+  @EnabledOnOs(OS.LINUX)
+  void aPortInTheKernelsRangeIsKeptFromConnectionsButNotFromItsServer() throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), Ports.freeRange(1, 1024));
+
+    try (var outgoing = new Socket()) {
+      assertThatThrownBy(() -> outgoing.bind(address)).isInstanceOf(BindException.class);
+    }
+    try (var _ = new ServerSocket(address.getPort(), 1, address.getAddress());
+        var client = new Socket(address.getAddress(), address.getPort())) {
+      assertThat(client.isConnected()).isTrue();
     }
   }
 }

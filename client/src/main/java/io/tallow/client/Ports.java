@@ -1,13 +1,13 @@
 package io.tallow.client;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,9 +19,9 @@ import java.util.concurrent.ThreadLocalRandom;
  * it is down, so each port handed out is claimed against other processes by holding the UDP port of
  * the same number.
  *
- * <p>Linux may give the same numbers to outgoing connections, depending on a setting. It passes over
- * a port that a socket is bound to, though a server can still listen there. So such a port is held
- * by a bound socket too.
+ * <p>Linux may give the same numbers to outgoing connections, depending on a setting. It passes
+ * over a port that a socket is bound to, though a server can still listen there. So such a port is
+ * held by a bound socket too.
  */
 public final class Ports {
   // Below the usual range for outgoing connections.
@@ -94,7 +94,7 @@ public final class Ports {
       return false;
     }
 
-CLAIMS.addAll(claims);
+    CLAIMS.addAll(claims);
     return true;
   }
 }

@@ -1,20 +1,20 @@
 package io.tallow.client;
 
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import java.net.ServerSocket;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class PortsTest {
   @Test
@@ -29,7 +29,7 @@ class PortsTest {
     }
   }
 
-@Test
+  @Test
   @EnabledOnOs(OS.LINUX)
   void aPortInTheKernelsRangeIsKeptFromConnectionsButNotFromItsServer() throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), Ports.freeRange(1, 1024));

@@ -385,7 +385,7 @@ final class CatalogSizeTest {
     return due;
   }
 
-private CoordinatorClient clientOn(Environment environment) {
+  private CoordinatorClient clientOn(Environment environment) {
     return new CoordinatorClient(
         environment.loop(),
         environment.network(),

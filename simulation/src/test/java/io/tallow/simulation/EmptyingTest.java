@@ -1,10 +1,10 @@
 package io.tallow.simulation;
 
-import io.tallow.wire.RegionRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
 import java.time.Duration;
@@ -83,7 +83,7 @@ final class EmptyingTest extends SqlStage {
     assertThat(count("t")).isZero();
   }
 
-@Test
+  @Test
   void itNeedsNoRoomOnTheDisks() {
     var lines = new StringBuilder();
     while (written < 5000) {

@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Metric;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
@@ -59,6 +60,28 @@ final class OutageReportTest {
             region -> stage.firstOwner.equals(region.node()) && region.state().equals("open"))
         .noneMatch(region ->
             stage.bystander.equals(region.node()) && region.state().equals("unavailable"));
+  }
+
+  @Test
+  void theMetricCountsSilentOwnersButNotTheLeadersOwnLag() {
+    stage = new Stage(1, null, SimulatedCluster::keepOneCoordinator);
+    Machine leader = stage.leader();
+    leader.pause();
+    stage.world.runFor(Duration.ofMillis(1200));
+    assertThat(unavailableRegions(leader)).isZero();
+
+    leader.resume();
+    stage.cluster.machines(Role.STORAGE).forEach(Machine::pause);
+    stage.world.runFor(Duration.ofSeconds(2));
+    assertThat(unavailableRegions(leader)).isEqualTo(7);
+  }
+
+  private double unavailableRegions(Machine leader) {
+    return stage.cluster.coordinator(leader).metrics().stream()
+        .filter(metric -> metric.name().equals("tallow_regions"))
+        .filter(metric -> metric.labels().containsValue("unavailable"))
+        .mapToDouble(Metric::value)
+        .sum();
   }
 
   @Test

@@ -119,6 +119,7 @@ final class SimulatedCluster {
   private final IdealConsensus consensus;
   private final Map<Machine, Node> nodes = new LinkedHashMap<>();
   private final Map<Machine, Router> routers = new LinkedHashMap<>();
+  private final Map<Machine, CoordinatorNode> coordinatorNodes = new LinkedHashMap<>();
   private final Map<Machine, CoordinatorClient> clients = new LinkedHashMap<>();
   private final Map<Machine, VersionRange> builds = new LinkedHashMap<>();
 
@@ -395,6 +396,10 @@ final class SimulatedCluster {
     return routers.get(gateway);
   }
 
+  CoordinatorNode coordinator(Machine machine) {
+    return coordinatorNodes.get(machine);
+  }
+
   HttpPort port(Machine gateway) {
     return ports.get(gateway);
   }
@@ -502,6 +507,7 @@ final class SimulatedCluster {
           coordinator.takeForACopy();
         }
         coordinator.failure().thenAccept(reason -> refusals.add(reason.getMessage()));
+        coordinatorNodes.put(machine, coordinator);
         coordinator.start();
       }
       case ARBITER -> throw new IllegalArgumentException("the ideal log has no arbiter");

@@ -37,7 +37,7 @@ final class RegionListings {
       List.of("open", "opening", "releasing", "failing_over", "unavailable");
 
   private static final int MOST_PICKED = 10_000;
-  private static final int OWNER_CHECKS = 20;
+  private static final int OWNER_CHECKS = 40;
   private static final Duration OWNER_CHECK_PAUSE = Duration.ofMillis(25);
 
   /** A lease as its regions show it. It has no node once it has been revoked. */
@@ -90,7 +90,13 @@ final class RegionListings {
   /** A leader that is new, or has just woken, first gives the owners a moment to answer it. */
   CompletableFuture<Reports.Regions> answer(AdminRequest.ListRegions request) {
     CompletableFuture<Done> heard = workspace.promise();
-    awaitOwners(heard, OWNER_CHECKS);
+    awaitOwners(
+        state.leases().all().stream()
+            .filter(Lease::isLive)
+            .map(lease -> lease.node().name())
+            .toList(),
+        heard,
+        OWNER_CHECKS);
     // What was read from the working state is sent only once that state has committed.
     return heard.thenCompose(
         _ -> read(request).thenCombine(workspace.answer(() -> Done.DONE), (report, _) -> report));
@@ -195,13 +201,11 @@ final class RegionListings {
             .collect(Collectors.groupingBy(Region::tableId));
   }
 
-  private void awaitOwners(CompletableFuture<Done> heard, int checksLeft) {
-    if (checksLeft > 0
-        && state.leases().all().stream()
-            .filter(Lease::isLive)
-            .map(lease -> lease.node().name())
-            .anyMatch(owner -> liveness.isUp(owner) && liveness.isUnheard(owner))) {
-      workspace.term().schedule(OWNER_CHECK_PAUSE, () -> awaitOwners(heard, checksLeft - 1));
+  private void awaitOwners(List<String> owners, CompletableFuture<Done> heard, int checksLeft) {
+    List<String> left =
+        owners.stream().filter(owner -> liveness.isUp(owner) && liveness.isUnheard(owner)).toList();
+    if (checksLeft > 0 && !left.isEmpty()) {
+      workspace.term().schedule(OWNER_CHECK_PAUSE, () -> awaitOwners(left, heard, checksLeft - 1));
     } else {
       heard.complete(Done.DONE);
     }
@@ -211,8 +215,8 @@ final class RegionListings {
   private Owner ownerOf(Lease lease) {
     String node = lease.node().name();
     Probe.Reply reply = liveness.lastReply(node);
-    return new Owner(
-        lease.isLive() ? node : null,
-        !liveness.isUnheard(node) && (reply == null || reply.healthy()));
+    // An answer that waits for a late leader to read it is no sign of trouble at the owner.
+    boolean isSilent = liveness.isUnheard(node) && !liveness.isUp(node);
+    return new Owner(lease.isLive() ? node : null, !isSilent && (reply == null || reply.healthy()));
   }
 }

@@ -137,7 +137,7 @@ public final class CatalogPages {
     return edition;
   }
 
-private CompletableFuture<CatalogDelta> packed(CatalogDelta answer) {
+  private CompletableFuture<CatalogDelta> packed(CatalogDelta answer) {
     boolean isSmall = answer.page() == null && answer.routes().size() < FEWEST_PACKED_ROUTES;
     return isSmall
         ? completedFuture(answer)

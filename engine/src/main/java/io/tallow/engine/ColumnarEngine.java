@@ -19,6 +19,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.memory.Room;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import java.util.ArrayList;
@@ -114,12 +115,12 @@ public final class ColumnarEngine implements Engine {
   @Override
   public CompletableFuture<RegionStore> open(
       KeyRange range, @Nullable ObjectName manifest, RegionObjects objects) {
-    return openAsHeir(range, manifest, objects).thenApply(HeirStore::takeOver);
+    return openAsHeir(range, manifest, objects, resources.minutes()).thenApply(HeirStore::takeOver);
   }
 
   @Override
   public CompletableFuture<HeirStore> openAsHeir(
-      KeyRange range, @Nullable ObjectName manifest, RegionObjects objects) {
+      KeyRange range, @Nullable ObjectName manifest, RegionObjects objects, Room roomForTotals) {
     CompletableFuture<Manifest> runs =
         manifest == null
             ? completedFuture(Manifest.EMPTY)
@@ -129,7 +130,8 @@ public final class ColumnarEngine implements Engine {
     return runs.thenApply(all -> {
       objects.openedWith(all.section(Section.REMOTE));
       long number = regionsOpened.getAndIncrement();
-      return new ColumnarRegion(resources, scanner, number, range, objects, manifest, all);
+      return new ColumnarRegion(
+          resources, scanner, number, range, objects, manifest, all, roomForTotals);
     });
   }
 

@@ -28,6 +28,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.memory.Room;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -97,7 +98,8 @@ final class ColumnarRegion implements RegionStore, HeirStore {
       KeyRange range,
       RegionObjects folder,
       @Nullable ObjectName manifest,
-      Manifest contents) {
+      Manifest contents,
+      Room roomForTotals) {
     this.resources = resources;
     this.scanner = scanner;
     this.number = number;
@@ -121,21 +123,21 @@ final class ColumnarRegion implements RegionStore, HeirStore {
     digestCheck = new DigestCheck(folder);
     primers = new Primers(resources, range, folder);
     active = newMemtable();
-    minutes = new RecentMinutes(resources.minutes(), range, 0, own.maxTime());
+    minutes = new RecentMinutes(resources.minutes(), roomForTotals, range, 0, own.maxTime());
   }
 
   @Override
   public RegionStore takeOver() {
     memory.beginCounting();
     versions.beginCharging();
-    minutes.beginCharging();
+    minutes.own();
     prefetchIndexes();
     return this;
   }
 
   @Override
   public long heapBytes() {
-    return unflushedBytes() + minutes.heapBytes() + versions.current().maskBytes;
+    return unflushedBytes() + versions.current().maskBytes;
   }
 
   /**
@@ -298,10 +300,10 @@ final class ColumnarRegion implements RegionStore, HeirStore {
     minutes =
         new RecentMinutes(
             resources.minutes(),
+            resources.minutes(),
             range,
             active.position(),
             Math.max(active.maxTime(), latestTimeOutsideActive()));
-    minutes.beginCharging();
   }
 
   @Override

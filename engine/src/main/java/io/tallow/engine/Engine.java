@@ -5,6 +5,7 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.memory.Room;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import java.util.List;
@@ -22,9 +23,9 @@ public interface Engine {
   CompletableFuture<RegionStore> open(
       KeyRange range, @Nullable ObjectName manifest, RegionObjects objects);
 
-  /** The same for a region that this node may come to own. */
+  /** The same for a region that this node may come to own. Until then its totals use that room. */
   CompletableFuture<HeirStore> openAsHeir(
-      KeyRange range, @Nullable ObjectName manifest, RegionObjects objects);
+      KeyRange range, @Nullable ObjectName manifest, RegionObjects objects, Room roomForTotals);
 
   /** Returns the memory that the unflushed rows of all open regions hold. */
   long unflushedBytes();

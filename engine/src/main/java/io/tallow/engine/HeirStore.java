@@ -16,7 +16,9 @@ public interface HeirStore {
 
   void apply(byte[] batch);
 
-  /** Returns the memory of its rows and totals. */
+  /**
+   * Returns the memory of its rows. Its totals reserve their own, from the room that it was given.
+   */
   long heapBytes();
 
   /** Gives the store that opening the region and applying the same batches would have given. */

@@ -10,6 +10,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.memory.Room;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
@@ -176,6 +177,12 @@ final class TestRegion {
     other.manifest = manifest;
     other.reopen(KeyRange.ALL);
     return other;
+  }
+
+  HeirStore openAsHeir(Room room) {
+    HeirStore heir = engine.openAsHeir(KeyRange.ALL, manifest, folder, room).join();
+    heir.prime(Runnable::run).join();
+    return heir;
   }
 
   void reopen(KeyRange range) {

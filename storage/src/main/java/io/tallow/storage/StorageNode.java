@@ -5,6 +5,7 @@ import io.tallow.disk.SharedLog;
 import io.tallow.engine.Engine;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.Room;
 import io.tallow.model.version.VersionRange;
 import io.tallow.storage.config.StorageConfig;
 import io.tallow.storage.heir.Follower;
@@ -85,8 +86,8 @@ public final class StorageNode {
   }
 
   private CompletableFuture<Follower> openAsHeir(
-      long regionId, Briefing.Hot hot, Briefing.Origin origin) {
-    return OpenHeir.open(services, regionId, hot, origin);
+      long regionId, Briefing.Hot hot, Briefing.Origin origin, Room room) {
+    return OpenHeir.open(services, regionId, hot, origin, room);
   }
 
   /** Call it on the loop. */

@@ -11,6 +11,7 @@ import io.tallow.model.scan.SecondsAccumulator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,16 +101,29 @@ final class FarmMinutes {
     seconds.states.cells()[Totals.groupOf(slot, number, capacity)] |= bits;
   }
 
-  int numberOf(byte[] tagSet, int offset, int length, int firstTagId) {
+  /** Returns -1 if {@code reserve} refuses the bytes for a new series. The farm is then spoilt. */
+  int numberOf(byte[] tagSet, int offset, int length, int firstTagId, LongPredicate reserve) {
     int known = series.size();
-    int number = series.intern(tagSet, offset, length);
+    int number = series.intern(tagSet, offset, length, reserve);
     if (number == known) {
       noteFirstTag(Arrays.copyOfRange(tagSet, offset, offset + length), firstTagId);
     }
     if (number == capacity) {
-      grow(capacity + Math.max(3, capacity / 4));
+      int newCapacity = capacity + Math.max(3, capacity / 4);
+      if (!reserve.test(bytesToGrow(newCapacity))) {
+        return -1;
+      }
+      grow(newCapacity);
     }
     return number;
+  }
+
+  private long bytesToGrow(int newCapacity) {
+    long bytesPerGroup = seconds.states.bytesPerGroup();
+    for (Totals each : totals) {
+      bytesPerGroup += each.states.bytesPerGroup();
+    }
+    return bytesPerGroup * (Totals.groupsOf(newCapacity) - Totals.groupsOf(capacity));
   }
 
   void noteFirstTag(byte[] tagSet, int firstTagId) {
@@ -191,6 +205,7 @@ final class FarmMinutes {
 
   long heapBytes() {
     long bytes = OWN_BYTES + series.heapBytes() + seconds.heapBytes();
+    bytes += someTags == null ? 0 : someTags.length;
     for (Totals each : totals) {
       bytes += each.heapBytes();
     }

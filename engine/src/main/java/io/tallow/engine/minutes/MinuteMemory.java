@@ -1,6 +1,7 @@
 package io.tallow.engine.minutes;
 
 import io.tallow.engine.object.CacheRoom;
+import io.tallow.model.memory.Room;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,9 +14,15 @@ import java.util.function.LongSupplier;
  * since queries that want more than fits would then only make and drop them in turn. It is
  * thread-safe, and never calls a window while it holds its own lock.
  */
-public final class MinuteMemory {
+public final class MinuteMemory implements Room {
   private static final long IN_USE_NANOS = TimeUnit.MINUTES.toNanos(5);
   private static final long NANOS_BETWEEN_SWEEPS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * A window cannot make others give way while it grows, since it holds its own lock. So it may
+   * pass the limit by this share, until the {@link #trim} that follows.
+   */
+  private static final int OVERDRAFT = 8;
 
   private final LongSupplier nanoClock;
   private final Set<MinuteWindow> windows = new LinkedHashSet<>();
@@ -55,13 +62,26 @@ public final class MinuteMemory {
     lent -= bytes;
   }
 
-  synchronized void resize(MinuteWindow window, long before, long after) {
-    used += after - before;
-    if (after > 0) {
-      windows.add(window);
-    } else {
-      windows.remove(window);
-    }
+  @Override
+  public synchronized boolean tryTake(long bytes) {
+    boolean fits = used + bytes <= capacity + capacity / OVERDRAFT;
+    used += fits ? bytes : 0;
+    return fits;
+  }
+
+  @Override
+  public synchronized void giveBack(long bytes) {
+    used -= bytes;
+  }
+
+  /** Counts a window among those that can give way, with what it holds from elsewhere. */
+  synchronized void add(MinuteWindow window, long bytes) {
+    windows.add(window);
+    used += bytes;
+  }
+
+  synchronized void remove(MinuteWindow window) {
+    windows.remove(window);
   }
 
   synchronized boolean hasRoomFor(long bytes) {
@@ -83,7 +103,7 @@ public final class MinuteMemory {
 
   /** Drops totals, the longest unused first, until the rest fit. Call it under no window's lock. */
   void trim() {
-    for (long idle = IN_USE_NANOS; !hasRoomFor(0); idle /= 8) {
+    for (long idle = IN_USE_NANOS; idle >= NANOS_BETWEEN_SWEEPS / 8 && !hasRoomFor(0); idle /= 8) {
       for (Iterator<MinuteWindow> newestFirst = allWindows().reversed().iterator();
           newestFirst.hasNext() && !hasRoomFor(0); ) {
         if (idle < NANOS_BETWEEN_SWEEPS) {

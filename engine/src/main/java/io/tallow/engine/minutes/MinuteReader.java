@@ -134,6 +134,9 @@ public final class MinuteReader {
 
   /** Returns the minutes for which a farm's totals count exactly the wanted rows. */
   private long usableIn(FarmMinutes farm) {
+    if (window.isDropped) {
+      return 0;
+    }
     long usable = window.setOf(firstMinute, lastMinute) & farm.unchangedSince(query.position());
     long whole = Minutes.setOf(firstWholeMinute, lastMinute);
     for (int i = 0; i < query.measures().size(); i++) {

@@ -5,16 +5,23 @@ import static io.tallow.engine.minutes.Minutes.MINUTE;
 
 import io.tallow.model.KeyRange;
 import io.tallow.model.batch.SeriesKey;
+import io.tallow.model.memory.Room;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A region's totals for {@link Minutes#IN_WINDOW} consecutive minutes, by farm. It moves forward
  * with the rows and the queries. Everything in it is used under its lock.
+ *
+ * <p>Each series costs a state for every minute and measure, which is far more than the row that
+ * brings it. So the window reserves before it grows, and drops itself when it is refused, also in
+ * the middle of a batch. Whoever may have made it grow calls {@link #account} afterwards.
  */
 final class MinuteWindow {
   /** Writes stop paying for totals that no query has used for so long. */
@@ -40,24 +47,30 @@ final class MinuteWindow {
   /** How far the region's writes have got. */
   long position;
 
+  /** How often it has asked for room. */
+  long reservations;
+
   /** No row of the region is later. */
   long latestTime;
 
-  /** Whether writes no longer reach it. It stays right for the scans that already have it. */
+  /** Whether it has given up its totals. The scans that have it then read rows. */
   volatile boolean isDropped;
 
   private final MinuteMemory memory;
+  private final LongPredicate reserver = this::reserve;
+  private Room room;
   private long accountedBytes;
-  private boolean isCharged;
 
   MinuteWindow(
       MinuteMemory memory,
+      Room room,
       KeyRange region,
       ScanPlan.Table table,
       long lastMinute,
       WriteHistory writes,
       long latestTime) {
     this.memory = memory;
+    this.room = room;
     this.region = region;
     this.table = table;
     position = writes.lastChangeOf(Long.MAX_VALUE);
@@ -82,12 +95,36 @@ final class MinuteWindow {
     return key & ~SeriesKey.LOW_HALF;
   }
 
-  FarmMinutes listedFarmOf(long key) {
-    return farms.computeIfAbsent(firstKeyOf(key), _ -> others.copy(memory.now()));
+  /** Takes room for what is about to be allocated, or else drops the window. */
+  boolean reserve(long bytes) {
+    reservations++;
+    if (!isDropped && room.tryTake(bytes)) {
+      accountedBytes += bytes;
+    } else {
+      isDropped = true;
+    }
+    return !isDropped;
   }
 
-  /** Starts to keep a measure of a farm. Only minutes after the region's last row are current. */
-  Totals addTotals(FarmMinutes farm, Measure measure) {
+  /** Returns null if there is no room for a new farm. */
+  @Nullable FarmMinutes listedFarmOf(long key) {
+    return farms.computeIfAbsent(
+        firstKeyOf(key), _ -> reserve(others.heapBytes()) ? others.copy(memory.now()) : null);
+  }
+
+  /** Returns the number of a series in its farm, or -1 if there is no room for a new one. */
+  int numberOf(FarmMinutes farm, byte[] tagSet, int offset, int length) {
+    return farm.numberOf(tagSet, offset, length, table.firstTagId(), reserver);
+  }
+
+  /**
+   * Starts to keep a measure of a farm, if there is room. Only minutes after the region's last row
+   * are current.
+   */
+  @Nullable Totals addTotals(FarmMinutes farm, Measure measure) {
+    if (!reserve(Totals.bytesOf(measure, farm.capacity))) {
+      return null;
+    }
     long empty = setOf(Minutes.of(latestTime) + 1, lastMinute());
     farm.totals.add(
         new Totals(measure, inputs.numberOf(measure.field()), farm.capacity, empty, memory.now()));
@@ -154,23 +191,29 @@ final class MinuteWindow {
     return allFarms().stream().mapToLong(FarmMinutes::heapBytes).sum();
   }
 
-  /** Tells the node's memory of its size. */
+  /** Settles its reservations by its real size, and frees everything if it was dropped. */
   void account() {
     long bytes = isDropped ? 0 : heapBytes();
-    if (isCharged) {
-      memory.resize(this, accountedBytes, bytes);
+    if (bytes > accountedBytes) {
+      var _ = reserve(bytes - accountedBytes);
     }
+    if (isDropped) {
+      bytes = 0;
+      farms.clear();
+      others.totals.clear();
+      memory.remove(this);
+    }
+    room.giveBack(accountedBytes - bytes);
     accountedBytes = bytes;
   }
 
-  /** Until then it takes no room from other windows, and gives none to them. */
-  synchronized void beginCharging() {
-    isCharged = true;
-    accountedBytes = 0;
-    account();
-  }
-
-  synchronized long accountedBytes() {
-    return accountedBytes;
+  /** From now on it counts among the totals of the node's own regions, and gives way to them. */
+  synchronized void own() {
+    if (!isDropped) {
+      room.giveBack(accountedBytes);
+      room = memory;
+      memory.add(this, accountedBytes);
+      account();
+    }
   }
 }

@@ -25,13 +25,16 @@ final class MinuteWriter implements Memtable.Listener {
   private static final int SERIES_WARMED = 64;
   private static final int CELLS_PER_CACHE_LINE = 8;
 
+  /** Each row of a batch can have another shape, whose offsets are larger than the row. */
+  private static final int MOST_SHAPES_KEPT = 64;
+
   private final MinuteWindow window;
   private final OpenSnapshots snapshots;
   private final Memtable memtable;
   private final long latestElsewhere;
   private final Samples sample = new Samples(Samples.Holds.NUMBERS);
   private final List<int @Nullable []> offsetsByShape = new ArrayList<>(1);
-  private boolean hasGrown;
+  private final long reservationsBefore;
 
   // Those of the previous row, which the next one mostly shares. No farm's first key is odd.
   private long firstKey = 1;
@@ -48,6 +51,7 @@ final class MinuteWriter implements Memtable.Listener {
   MinuteWriter(
       MinuteWindow window, OpenSnapshots snapshots, Memtable memtable, long latestElsewhere) {
     this.window = window;
+    reservationsBefore = window.reservations;
     this.snapshots = snapshots;
     this.memtable = memtable;
     this.latestElsewhere = latestElsewhere;
@@ -55,12 +59,16 @@ final class MinuteWriter implements Memtable.Listener {
     moveTo(window.lastMinute());
   }
 
+  /** Whether the window has grown, or has tried to. */
   boolean hasGrown() {
-    return hasGrown;
+    return window.reservations > reservationsBefore;
   }
 
   @Override
   public void beforeRow(long key, int seriesInMemtable, byte[] batch, RowBatchReader row) {
+    if (window.isDropped) {
+      return;
+    }
     long time = row.time();
     boolean isInWindow = (time >= minuteStart && time < minuteStart + MINUTE) || findMinute(time);
     window.latestTime = Math.max(window.latestTime, time);
@@ -80,9 +88,10 @@ final class MinuteWriter implements Memtable.Listener {
     if (own.totals.isEmpty()) {
       return;
     }
-    int capacity = own.capacity;
-    int series = own.numberOf(batch, row.tagsOffset(), row.tagsLength(), window.table.firstTagId());
-    hasGrown |= own.capacity > capacity;
+    int series = window.numberOf(own, batch, row.tagsOffset(), row.tagsLength());
+    if (series < 0) {
+      return;
+    }
     if (++rowsOfFarm % SERIES_WARMED == 2) {
       warm(own, series);
     }
@@ -126,7 +135,6 @@ final class MinuteWriter implements Memtable.Listener {
       farm = window.farms.get(firstKey);
       if (farm == null && !window.others.totals.isEmpty()) {
         farm = window.listedFarmOf(key);
-        hasGrown = true;
       }
     }
     return farm;
@@ -184,6 +192,9 @@ final class MinuteWriter implements Memtable.Listener {
   }
 
   private int[] offsetsOf(byte[] batch, RowBatchReader row) {
+    if (row.shape() >= MOST_SHAPES_KEPT) {
+      return window.inputs.offsetsIn(batch, row);
+    }
     while (offsetsByShape.size() <= row.shape()) {
       offsetsByShape.add(null);
     }

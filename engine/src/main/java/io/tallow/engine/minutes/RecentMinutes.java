@@ -3,6 +3,7 @@ package io.tallow.engine.minutes;
 import io.tallow.engine.memtable.Memtable;
 import io.tallow.model.KeyRange;
 import io.tallow.model.Rollup;
+import io.tallow.model.memory.Room;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,14 +38,21 @@ public final class RecentMinutes {
   private final OpenSnapshots snapshots;
   private final long startedAt;
   private @Nullable MinuteWindow window;
+  private Room room;
   private long latestTime;
   private long rightFrom = Long.MIN_VALUE;
   private boolean isClosed;
-  private volatile boolean isCharged;
+
   private volatile Rollup.@Nullable Contents unreadable;
 
-  /** Takes how far the region's writes have got, and the time of its latest row. */
-  public RecentMinutes(MinuteMemory memory, KeyRange range, long position, long latestTime) {
+  /**
+   * Takes how far the region's writes have got, and the time of its latest row.
+   *
+   * @param room for the totals, until the node comes to {@link #own} the region
+   */
+  public RecentMinutes(
+      MinuteMemory memory, Room room, KeyRange range, long position, long latestTime) {
+    this.room = room;
     this.memory = memory;
     this.range = range;
     writes = new WriteHistory(position);
@@ -105,9 +113,9 @@ public final class RecentMinutes {
     }
     long lastMinute = Minutes.of(query.maxTime());
     if (kept == null && !isClosed && mayStart.getAsBoolean()) {
-      kept = new MinuteWindow(memory, range, query.table(), lastMinute, writes, latestTime);
+      kept = new MinuteWindow(memory, room, range, query.table(), lastMinute, writes, latestTime);
       window = kept;
-      kept.beginCharging();
+      kept.own();
     }
     if (kept == null) {
       return null;
@@ -139,14 +147,26 @@ public final class RecentMinutes {
    * @param copyIsRightFrom earlier minutes are left stale
    */
   public void load(int length, Supplier<byte[]> copy, long copyIsRightFrom) {
-    long needed = isCharged ? length : 0;
-    if (!memory.hasRoomFor(needed)) {
+    Room own = room();
+
+    if (own.equals(memory) && !memory.hasRoomFor(length)) {
       memory.dropUnused();
     }
-    if (memory.hasRoomFor(needed)) {
-      startFrom(WindowCopy.read(copy.get(), memory, range, writes), copyIsRightFrom);
-      memory.trim();
+    if ((own.equals(memory) && !memory.hasRoomFor(length)) || !own.tryTake(length)) {
+      return;
     }
+    MinuteWindow loaded;
+    try {
+      loaded = WindowCopy.read(copy.get(), memory, own, range, writes);
+    } finally {
+      own.giveBack(length);
+    }
+    startFrom(loaded, copyIsRightFrom);
+    memory.trim();
+  }
+
+  private synchronized Room room() {
+    return room;
   }
 
   private synchronized void startFrom(MinuteWindow loaded, long isRightFrom) {
@@ -157,25 +177,21 @@ public final class RecentMinutes {
         loaded.account();
       }
       window = loaded;
-      chargeWindow();
+      if (room.equals(memory)) {
+        loaded.own();
+      }
     }
   }
 
-  /** Makes the totals count among the node's, which those of an heir do not. */
-  public void beginCharging() {
-    isCharged = true;
-    chargeWindow();
+  /** Makes the totals count among those of the node's own regions, which an heir's do not. */
+  public void own() {
+    synchronized (this) {
+      room = memory;
+      if (window != null) {
+        window.own();
+      }
+    }
     memory.trim();
-  }
-
-  private synchronized void chargeWindow() {
-    if (isCharged && window != null) {
-      window.beginCharging();
-    }
-  }
-
-  public synchronized long heapBytes() {
-    return window == null ? 0 : window.accountedBytes();
   }
 
   /** Notes that rows before a time may have been deleted, which the totals go on counting. */

@@ -180,7 +180,7 @@ public final class StaleMinutes {
       Totals totals = farm.totalsOf(query.measures().get(i));
       if (totals == null && mayStart && farm.totals.size() < MOST_MEASURES) {
         totals = window.addTotals(farm, query.measures().get(i));
-        hasStarted = true;
+        hasStarted |= totals != null;
       }
       if (totals == null) {
         mostUnits = Integer.MAX_VALUE;
@@ -291,28 +291,39 @@ public final class StaleMinutes {
    */
   public void refresh(List<KeyRange> keys, TimeSet.Range times, ScanResult.Partial found) {
     synchronized (window) {
-      FarmMinutes[] farms = new FarmMinutes[found.keyCount()];
-      int[] numbers = new int[farms.length];
-      RowBuilder tags = new RowBuilder();
-      for (int key = 0; key < farms.length; key++) {
-        byte[] tagSet = fill(tags, query.table().tagIds(), found, key);
-        farms[key] = window.listedFarmOf(tags.key(query.table().firstTagId()));
-        numbers[key] = farms[key].numberOf(tagSet, 0, tagSet.length, query.table().firstTagId());
-      }
-      long minutes = minutesOf(times);
-      Map<FarmMinutes, Refreshed> byFarm = new HashMap<>();
-      farmsIn(keys).forEach(farm -> byFarm.put(farm, new Refreshed(farm, minutes)));
-      for (int group = 0; group < found.size(); group++) {
-        int key = found.keyOfGroup()[group];
-        long minute = Minutes.of(found.bucketOfGroup()[group]);
-        if (minute >= window.firstMinute) {
-          requireNonNull(byFarm.get(farms[key])).take(numbers[key], minute, found.states(), group);
-        }
-      }
-      byFarm.values().forEach(Refreshed::finish);
+      take(keys, times, found);
       window.account();
     }
     reader.afterRefresh();
+  }
+
+  private void take(List<KeyRange> keys, TimeSet.Range times, ScanResult.Partial found) {
+    FarmMinutes[] farms = new FarmMinutes[found.keyCount()];
+    int[] numbers = new int[farms.length];
+    RowBuilder tags = new RowBuilder();
+    for (int key = 0; key < farms.length; key++) {
+      byte[] tagSet = fill(tags, query.table().tagIds(), found, key);
+      FarmMinutes farm = window.listedFarmOf(tags.key(query.table().firstTagId()));
+      if (farm == null) {
+        return;
+      }
+      farms[key] = farm;
+      numbers[key] = window.numberOf(farm, tagSet, 0, tagSet.length);
+      if (window.isDropped) {
+        return;
+      }
+    }
+    long minutes = minutesOf(times);
+    Map<FarmMinutes, Refreshed> byFarm = new HashMap<>();
+    farmsIn(keys).forEach(farm -> byFarm.put(farm, new Refreshed(farm, minutes)));
+    for (int group = 0; group < found.size(); group++) {
+      int key = found.keyOfGroup()[group];
+      long minute = Minutes.of(found.bucketOfGroup()[group]);
+      if (minute >= window.firstMinute) {
+        requireNonNull(byFarm.get(farms[key])).take(numbers[key], minute, found.states(), group);
+      }
+    }
+    byFarm.values().forEach(Refreshed::finish);
   }
 
   private static byte[] fill(
@@ -403,6 +414,9 @@ public final class StaleMinutes {
         byte[] tagSet = fill(tags, List.of(firstTagId), found, key);
         int[] groups = groupsOfKey.get(key).toIntArray();
         FarmMinutes farm = window.listedFarmOf(tags.key(firstTagId));
+        if (farm == null) {
+          break;
+        }
         farm.noteFirstTag(tagSet, firstTagId);
         farm.latest[slot] = Math.max(farm.latest[slot], times[groups[groups.length - 1]]);
         groupsOfFarm.put(farm, groups);
@@ -423,7 +437,7 @@ public final class StaleMinutes {
     long[] times = Arrays.stream(groups).mapToLong(group -> found.bucketOfGroup()[group]).toArray();
     for (int i = 0; i < measures.size(); i++) {
       Totals totals = farm.totalsOf(measures.get(i));
-      if (totals != null) {
+      if (totals != null && window.reserve((totals.states.bytesPerGroup() + 8L) * groups.length)) {
         var states = new AggregateStates(totals.measure.aggregate(), groups.length);
         for (int time = 0; time < groups.length; time++) {
           states.merge(time, found.states().get(i), groups[time]);

@@ -41,6 +41,16 @@ final class Totals {
     states = new AggregateStates(measure.aggregate(), groupOf(IN_WINDOW, 0, capacity));
   }
 
+  /** Returns the memory of a measure's totals in a farm with room for so many series. */
+  static long bytesOf(Measure measure, int capacity) {
+    var none = new AggregateStates(measure.aggregate(), 0);
+    return OWN_BYTES + none.heapBytes() + none.bytesPerGroup() * groupsOf(capacity);
+  }
+
+  static long groupsOf(int capacity) {
+    return (capacity == 1 ? 0 : IN_WINDOW) + (long) IN_WINDOW * capacity;
+  }
+
   /** A farm's own group is its slot. A lone series shares that. */
   static int groupOf(int slot, int series, int capacity) {
     return (capacity == 1 ? 0 : IN_WINDOW) + slot * capacity + series;

@@ -11,6 +11,7 @@ import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.memory.Room;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
 import java.nio.ByteBuffer;
@@ -83,7 +84,8 @@ public record WindowCopy(ByteSink bytes, List<Integer> columnIds, boolean isWhol
   }
 
   /** The window is not yet charged to the memory. No row may have been applied since the copy. */
-  static MinuteWindow read(byte[] bytes, MinuteMemory memory, KeyRange range, WriteHistory writes) {
+  static MinuteWindow read(
+      byte[] bytes, MinuteMemory memory, Room room, KeyRange range, WriteHistory writes) {
     ByteSource source = new ByteSource(bytes, 0);
     var table =
         new ScanPlan.Table(
@@ -91,7 +93,8 @@ public record WindowCopy(ByteSink bytes, List<Integer> columnIds, boolean isWhol
             (int) source.getSigned(),
             Stream.generate(source::getCount).limit(source.getCount()).toList(),
             source.getByte() == 1);
-    var window = new MinuteWindow(memory, range, table, source.getLong(), writes, source.getLong());
+    var window =
+        new MinuteWindow(memory, room, range, table, source.getLong(), writes, source.getLong());
     List<Measure> measures = new ArrayList<>();
     for (int left = source.getCount(); left > 0; left--) {
       int timeId = table.timeColumnId();

@@ -1,6 +1,7 @@
 package io.tallow.model.bytes;
 
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /**
  * Numbers distinct byte strings from 0, in order of first appearance, with no object for each.
@@ -54,9 +55,17 @@ public final class ByteInterner {
 
   /** Returns the string's number, which is the former {@link #size()} if it is new. */
   public int intern(byte[] bytes, int offset, int length) {
+    return intern(bytes, offset, length, _ -> true);
+  }
+
+  /** The same, but gives -1 if {@code mayAllocate} refuses the bytes that a new string needs. */
+  public int intern(byte[] bytes, int offset, int length, LongPredicate mayAllocate) {
     int number = followers[latest];
     if (size == 0 || !holds(number, bytes, offset, length)) {
-      number = lookUp(bytes, offset, length);
+      number = lookUp(bytes, offset, length, mayAllocate);
+      if (number < 0) {
+        return number;
+      }
       followers[latest] = number;
     }
     latest = number;
@@ -68,12 +77,16 @@ public final class ByteInterner {
         text.array(), starts[number], starts[number + 1], bytes, offset, offset + length);
   }
 
-  private int lookUp(byte[] bytes, int offset, int length) {
+  private int lookUp(byte[] bytes, int offset, int length, LongPredicate mayAllocate) {
     int hash = hash(bytes, offset, length);
     int mask = slots.length - 1;
     for (int index = hash & mask; ; index = (index + 1) & mask) {
       long slot = slots[index];
       if (slot == 0) {
+        long needed = bytesToAdd(length);
+        if (needed > 0 && !mayAllocate.test(needed)) {
+          return -1;
+        }
         slots[index] = (long) hash << 32 | (size + 1);
         return add(bytes, offset, length);
       }
@@ -81,6 +94,13 @@ public final class ByteInterner {
         return (int) slot - 1;
       }
     }
+  }
+
+  /** The arrays double, and the slots do so together with the numbers. */
+  private long bytesToAdd(int length) {
+    int room = text.array().length;
+    return (length > room - text.size() ? Math.max(2L * room, (long) room + length) : 0)
+        + (size == followers.length ? 2 * (8L * followers.length + 8L * slots.length) : 0);
   }
 
   private int add(byte[] bytes, int offset, int length) {

@@ -1,12 +1,13 @@
 package io.tallow.storage.heir;
 
+import io.tallow.model.memory.Room;
 import java.util.function.LongSupplier;
 
 /**
  * The memory of all inheritances: whatever the node's own unflushed rows leave free. Logs and open
- * regions may take the room of pages, which are then dropped.
+ * regions may take the room of pages, which are then dropped. It is thread-safe.
  */
-final class Allowance {
+final class Allowance implements Room {
   private final LongSupplier free;
   private long held;
   private long ofParts;
@@ -15,29 +16,41 @@ final class Allowance {
     this.free = free;
   }
 
-  long held() {
+  @Override
+  public synchronized boolean tryTake(long bytes) {
+    boolean fits = hasRoomFor(bytes);
+    held += fits ? bytes : 0;
+    return fits;
+  }
+
+  @Override
+  public void giveBack(long bytes) {
+    charge(-bytes);
+  }
+
+  synchronized long held() {
     return held;
   }
 
-  void charge(long bytes) {
+  synchronized void charge(long bytes) {
     held += bytes;
   }
 
-  void chargePart(long bytes) {
+  synchronized void chargePart(long bytes) {
     held += bytes;
     ofParts += bytes;
   }
 
-  boolean hasRoomFor(long bytes) {
+  synchronized boolean hasRoomFor(long bytes) {
     return hasRoomForParts(bytes - ofParts);
   }
 
   /** Keeps a margin, or each write would drop what the last fetch brought. */
-  boolean hasRoomForParts(long bytes) {
+  synchronized boolean hasRoomForParts(long bytes) {
     return held + bytes <= free.getAsLong() / 8 * 7;
   }
 
-  boolean isExceeded() {
+  synchronized boolean isExceeded() {
     return held > Math.max(0, free.getAsLong());
   }
 }

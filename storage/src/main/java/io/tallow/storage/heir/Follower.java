@@ -1,6 +1,7 @@
 package io.tallow.storage.heir;
 
 import io.tallow.disk.SharedLog;
+import io.tallow.model.memory.Room;
 import io.tallow.wire.Briefing;
 import io.tallow.wire.LogSpan;
 import java.util.concurrent.CompletableFuture;
@@ -9,13 +10,14 @@ import java.util.concurrent.CompletableFuture;
 public interface Follower {
   /** Opens a region from the manifest that a briefing names. */
   interface Opener {
-    CompletableFuture<Follower> open(long regionId, Briefing.Hot hot, Briefing.Origin origin);
+    CompletableFuture<Follower> open(
+        long regionId, Briefing.Hot hot, Briefing.Origin origin, Room room);
   }
 
   /** Returns the part of the log that it needs next. The present owner's has no end. */
   LogSpan next();
 
-  /** Takes the start of {@link #next}. */
+  /** Takes the start of {@link #next}. It fails if there is no room, and must then be closed. */
   void apply(SharedLog.Page page);
 
   long heapBytes();

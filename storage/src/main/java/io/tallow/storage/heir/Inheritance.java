@@ -131,7 +131,7 @@ final class Inheritance {
     long givenUpBefore = followersGivenUp;
     hasTriedOpening = true;
     return opener
-        .open(regionId, known, requireNonNull(known.origin()))
+        .open(regionId, known, requireNonNull(known.origin()), memory)
         .thenAccept(opened -> {
           if (followersGivenUp == givenUpBefore) {
             follower = opened;

@@ -4,6 +4,10 @@ import io.tallow.disk.SharedLog;
 import io.tallow.engine.HeirStore;
 import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.Section;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowBatchReader;
+import io.tallow.model.memory.Room;
 import io.tallow.storage.heir.Follower;
 import io.tallow.wire.Briefing;
 import io.tallow.wire.LogSpan;
@@ -27,13 +31,16 @@ public final class OpenHeir implements Follower {
   private final RegionFolder folder;
   private final RecentBatches recent;
   private final HeirStore store;
+  private final Room room;
   private final AppliedLog applied;
 
   /** A region's parts as the heir has them, and the log that they lack. */
   record Takeover(
       RegionFolder folder, RecentBatches recent, RegionStore store, List<LogSpan> rest) {}
 
-  private OpenHeir(Briefing.Hot hot, Briefing.Origin origin, RegionFolder folder, HeirStore store) {
+  private OpenHeir(
+      Briefing.Hot hot, Briefing.Origin origin, RegionFolder folder, HeirStore store, Room room) {
+    this.room = room;
     this.origin = origin;
     this.folder = folder;
     this.store = store;
@@ -46,16 +53,16 @@ public final class OpenHeir implements Follower {
   }
 
   public static CompletableFuture<Follower> open(
-      Services services, long regionId, Briefing.Hot hot, Briefing.Origin origin) {
+      Services services, long regionId, Briefing.Hot hot, Briefing.Origin origin, Room room) {
     var folder = new RegionFolder(services, regionId, origin.epoch() + 1, hot.placement());
     return services
         .loop()
-        .adopt(services.engine().openAsHeir(origin.range(), origin.manifest(), folder))
+        .adopt(services.engine().openAsHeir(origin.range(), origin.manifest(), folder, room))
         .thenCompose(store ->
             services
                 .loop()
                 .adopt(store.prime(Replay.besideTheLoop(services)))
-                .thenApply(_ -> new OpenHeir(hot, origin, folder, store)));
+                .thenApply(_ -> new OpenHeir(hot, origin, folder, store, room)));
   }
 
   @Override
@@ -66,10 +73,25 @@ public final class OpenHeir implements Follower {
   @Override
   public void apply(SharedLog.Page page) {
     LogSpan span = next();
-    for (byte[] payload : page.payloads()) {
-      Replay.apply(Change.fromPayload(payload), span, origin.range(), store::apply, recent);
+    long reserved = 0;
+    try {
+      for (byte[] payload : page.payloads()) {
+        reserved += reserve(Change.plainBytes(payload));
+        Change change = Change.fromPayload(payload);
+        reserved += reserve(RowBatchReader.weightOf(change.body()));
+        Replay.apply(change, span, origin.range(), store::apply, recent);
+      }
+    } finally {
+      room.giveBack(reserved);
     }
     applied.add(page);
+  }
+
+  private long reserve(long bytes) {
+    if (!room.tryTake(bytes)) {
+      throw new TallowException(ErrorCode.OVERLOADED, "an heir has no room for more rows");
+    }
+    return bytes;
   }
 
   /** Returns null, and closes, unless the orders are for what it has opened and applied. */

@@ -47,7 +47,7 @@ final class ApplierTest implements Follower {
             null,
             new BackgroundBudget(loop),
             () -> 1 << 24,
-            (_, _, _) -> completedFuture(this));
+            (_, _, _, _) -> completedFuture(this));
     var origin = new Briefing.Origin(KeyRange.ALL, 1, null, 0);
     var hot =
         new Briefing.Hot(new Placement(1, List.of()), new int[0], List.of(), List.of(), origin);

@@ -8,6 +8,7 @@ import java.time.Duration;
  * @param journalFileBytes the size at which the journal moves to a new file
  * @param queueBytes how much may wait for the journal, and again for objects, before more is
  *     refused
+ * @param indexBytes the memory for the logs' indexes, past which the oldest are dropped
  * @param reserveBytes the free space below which the node takes no more log entries
  * @param repairBytesPerSecond the most that the node fetches from its peers, outside a failover
  * @param comparisonPeriod how often the node compares its objects with its peers'
@@ -16,6 +17,7 @@ import java.time.Duration;
 public record DiskSettings(
     int journalFileBytes,
     long queueBytes,
+    long indexBytes,
     long reserveBytes,
     long repairBytesPerSecond,
     long scrubBytesPerSecond,
@@ -26,6 +28,7 @@ public record DiskSettings(
       new DiskSettings(
           64 << 20,
           Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8),
+          Runtime.getRuntime().maxMemory() / 8,
           256 << 20,
           64 << 20,
           8 << 20,
@@ -37,6 +40,7 @@ public record DiskSettings(
       new DiskSettings(
           64 << 10,
           4 << 20,
+          4 << 20,
           1 << 20,
           64 << 20,
           8 << 20,
@@ -47,6 +51,7 @@ public record DiskSettings(
     return new DiskSettings(
         journalFileBytes,
         queueBytes,
+        indexBytes,
         reserveBytes,
         bytesPerSecond,
         scrubBytesPerSecond,

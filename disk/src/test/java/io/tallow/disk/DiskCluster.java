@@ -53,6 +53,19 @@ final class DiskCluster {
   private final List<CoordinatorClient> clients = new ArrayList<>();
   private final DiskSettings settings;
 
+  static DiskSettings withIndexOf(long bytes) {
+    DiskSettings small = DiskSettings.SMALL;
+    return new DiskSettings(
+        small.journalFileBytes(),
+        small.queueBytes(),
+        bytes,
+        small.reserveBytes(),
+        small.repairBytesPerSecond(),
+        small.scrubBytesPerSecond(),
+        small.comparisonPeriod(),
+        small.scrubPeriod());
+  }
+
   DiskCluster(long seed, int disks) {
     this(seed, disks, DiskSettings.SMALL);
   }

@@ -53,6 +53,13 @@ class LogFaultsTest {
     run();
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void keepsEveryEntryThoughOnlyOneStretchIsIndexed(int seed) {
+    cluster = new DiskCluster(seed, 3 + seed % (DISKS - 2), DiskCluster.withIndexOf(0));
+    run();
+  }
+
   private void run() {
     random = cluster.world.random();
     writer = cluster.openWriter();

@@ -141,6 +141,7 @@ final class ThreeCopiesTest {
         new DiskSettings(
             small.journalFileBytes(),
             small.queueBytes(),
+            small.indexBytes(),
             small.reserveBytes(),
             small.repairBytesPerSecond(),
             small.scrubBytesPerSecond(),

@@ -6,11 +6,12 @@ import io.tallow.disk.log.EntryFormat.Directory;
 import io.tallow.disk.log.JournalFile.Frame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Deque;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,79 +38,98 @@ final class JournalScan {
   }
 
   /** A frame and its entry's directory. Either is null where it is flawed. */
-  private record Piece(int position, @Nullable Frame frame, @Nullable Directory directory) {}
+  private record Piece(
+      int position, int end, @Nullable Frame frame, @Nullable Directory directory) {}
 
   private final JournalFile file;
   private final int size;
   private final NavigableMap<Integer, IOException> unreadable = new TreeMap<>();
 
-  private JournalScan(JournalFile file) throws IOException {
+  private JournalScan(JournalFile file, int size) {
     this.file = file;
-    this.size = Math.toIntExact(file.handle().size());
+    this.size = size;
   }
 
   static void scan(JournalFile file, Findings findings) throws IOException {
-    new JournalScan(file).report(findings);
+    new JournalScan(file, Math.toIntExact(file.handle().size())).report(findings);
   }
 
+  /** Finds the entries again that lie between a frame and a later position, all of them synced. */
+  static void between(JournalFile file, int from, int to, BiConsumer<Directory, Location> found) {
+    var scan = new JournalScan(file, to);
+    for (int position = from; position + JournalFile.FRAME_BYTES <= to; ) {
+      Piece piece = scan.pieceAt(position);
+      Directory directory = piece.directory();
+      if (directory != null) {
+        found.accept(directory, scan.locationOf(piece, directory));
+      }
+      position = piece.end();
+    }
+  }
+
+  /** Holds only the pieces that no mark has passed yet, since all of a file's may not fit. */
   private void report(Findings findings) throws IOException {
     if (size < FileHeader.BYTES) {
       return;
     }
     // Frames stand on their own, so a damaged header costs nothing.
     JournalFile.HEADER.check(read(0, FileHeader.BYTES), file.path());
-    List<Piece> pieces = pieces();
-    int synced =
-        pieces.stream()
-            .mapToInt(piece -> piece.frame() == null ? 0 : piece.frame().syncedBefore())
-            .reduce(0, Math::max);
+    Deque<Piece> unmarked = new ArrayDeque<>();
+    int synced = 0;
+    for (int position = FileHeader.BYTES; position + JournalFile.FRAME_BYTES <= size; ) {
+      Piece piece = pieceAt(position);
+      unmarked.add(piece);
+      Frame frame = piece.frame();
+      if (frame != null) {
+        synced = Math.max(synced, frame.syncedBefore());
+        if (frame.length() == 0 && frame.lease() != 0) {
+          findings.existed(frame.lease(), frame.entry());
+        }
+      }
+      while (!unmarked.isEmpty() && unmarked.getFirst().position() < synced) {
+        report(unmarked.remove(), findings);
+      }
+      position = piece.end();
+    }
     if (unreadable.higherKey(synced - SECTOR_BYTES) != null) {
       // Nothing says what it held, and it must not pass for a torn end.
       throw new IOException(
           file.path() + " cannot be read at byte " + unreadable.lastKey(),
           unreadable.lastEntry().getValue());
     }
-    for (Piece piece : pieces) {
-      Frame mark = piece.frame();
-      if (mark != null && mark.length() == 0 && mark.lease() != 0) {
-        findings.existed(mark.lease(), mark.entry());
-      }
+    while (!unmarked.isEmpty() && isWhole(unmarked.getFirst())) {
+      report(unmarked.remove(), findings);
     }
-    for (Piece piece : pieces) {
-      if (piece.position() >= synced && !isWhole(piece)) {
-        return;
-      }
-      Frame frame = piece.frame();
+  }
+
+  private void report(Piece piece, Findings findings) {
+    Frame frame = piece.frame();
+    if (frame != null) {
+      file.endsWith(frame);
+    }
+    Directory directory = piece.directory();
+    if (directory != null) {
+      findings.intact(directory, locationOf(piece, directory));
+    } else if (frame == null || frame.length() > 0) {
+      LOG.error("{} is damaged at byte {}", file.path(), piece.position());
       if (frame != null) {
-        file.endsWith(frame);
-      }
-      Directory directory = piece.directory();
-      if (directory != null) {
-        int position = piece.position() + JournalFile.FRAME_BYTES;
-        findings.intact(directory, new Location(file, position, directory.entryBytes()));
-      } else if (frame == null || frame.length() > 0) {
-        LOG.error("{} is damaged at byte {}", file.path(), piece.position());
-        if (frame != null) {
-          findings.existed(frame.lease(), frame.entry());
-        }
+        findings.existed(frame.lease(), frame.entry());
       }
     }
   }
 
-  private List<Piece> pieces() {
-    List<Piece> pieces = new ArrayList<>();
-    int position = FileHeader.BYTES;
-    while (position + JournalFile.FRAME_BYTES <= size) {
-      byte[] start = read(position, Math.min(USUAL_START_BYTES, size - position));
-      Frame frame = file.decode(start, position);
-      int end = frame == null ? nextFrame(position + 1) : Math.min(frame.end(), size);
-      int entryPosition = position + JournalFile.FRAME_BYTES;
-      byte[] entryStart = Arrays.copyOfRange(start, JournalFile.FRAME_BYTES, start.length);
-      Location room = new Location(file, entryPosition, end - entryPosition);
-      pieces.add(new Piece(position, frame, directory(room, entryStart)));
-      position = end;
-    }
-    return pieces;
+  private Location locationOf(Piece piece, Directory directory) {
+    return new Location(file, piece.position() + JournalFile.FRAME_BYTES, directory.entryBytes());
+  }
+
+  private Piece pieceAt(int position) {
+    byte[] start = read(position, Math.min(USUAL_START_BYTES, size - position));
+    Frame frame = file.decode(start, position);
+    int end = frame == null ? nextFrame(position + 1) : Math.min(frame.end(), size);
+    int entryPosition = position + JournalFile.FRAME_BYTES;
+    byte[] entryStart = Arrays.copyOfRange(start, JournalFile.FRAME_BYTES, start.length);
+    Location room = new Location(file, entryPosition, end - entryPosition);
+    return new Piece(position, end, frame, directory(room, entryStart));
   }
 
   private static @Nullable Directory directory(Location room, byte[] start) {

@@ -1,17 +1,19 @@
 package io.tallow.disk.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.disk.log.EntryFormat.Directory;
-import io.tallow.disk.log.EntryFormat.Slot;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +21,27 @@ import org.jspecify.annotations.Nullable;
  * number fixes its bytes, whichever segment brought it.
  */
 final class LogCopy {
-  private final Long2ObjectMap<Location> locations = new Long2ObjectOpenHashMap<>();
+  /** An entry to read. The location is null if damage has made it unfindable. */
+  record Wanted(long entry, Stretch stretch, @Nullable Location location) {}
+
+  /** The entries up to an end that are read from one stretch. */
+  private record Part(long end, Stretch stretch) {}
+
+  private final IndexCache indexes;
+
+  /** By their first entries. They do not overlap. */
+  private final NavigableMap<Long, Part> parts = new TreeMap<>();
+
   private final Ranges present = new Ranges();
   private final NavigableSet<Long> damaged = new TreeSet<>();
-  private final Long2ObjectMap<LongArrayList> entriesByRegion = new Long2ObjectOpenHashMap<>();
+
   private final Long2LongMap endsByFile = new Long2LongOpenHashMap();
   private long endEntry;
   private long trimmedBefore;
+
+  LogCopy(IndexCache indexes) {
+    this.indexes = indexes;
+  }
 
   /** Adds an entry. A later copy replaces an earlier one, which may have been damaged. */
   void add(Directory directory, Location location) {
@@ -34,28 +50,66 @@ final class LogCopy {
     if (entry < trimmedBefore) {
       return;
     }
-    location.file().retain();
-    release(locations.put(entry, location));
+    remove(entry, entry + 1);
+    Map.Entry<Long, Part> before = parts.lowerEntry(entry);
+    boolean continues =
+        before != null
+            && before.getValue().end == entry
+            && before.getValue().stretch.canTake(entry, location);
+    Stretch stretch =
+        continues ? requireNonNull(before).getValue().stretch : new Stretch(directory, location);
+    stretch.add(directory, location);
+    put(continues ? requireNonNull(before).getKey() : entry, new Part(entry + 1, stretch));
+    indexes.count(stretch);
     endsByFile.mergeLong(location.file().number(), entry + 1, Math::max);
     present.add(entry);
     damaged.remove(entry);
-    for (Slot slot : directory.slots()) {
-      LongArrayList entries =
-          entriesByRegion.computeIfAbsent(slot.regionId(), _ -> new LongArrayList());
-      int index = indexOf(entries, entry);
-      if (index == entries.size() || entries.getLong(index) != entry) {
-        entries.add(index, entry);
+  }
+
+  private void put(long first, Part part) {
+    part.stretch.uses++;
+    part.stretch.file.retain();
+    release(parts.put(first, part));
+  }
+
+  private void release(@Nullable Part part) {
+    if (part != null) {
+      part.stretch.file.release();
+      if (--part.stretch.uses == 0) {
+        indexes.drop(part.stretch);
       }
     }
+  }
+
+  /** Cuts a range of entries out of the parts. */
+  private void remove(long from, long end) {
+    for (Map.Entry<Long, Part> last;
+        (last = parts.lowerEntry(end)) != null && last.getValue().end > from; ) {
+      Part part = last.getValue();
+      if (part.end > end) {
+        put(end, part);
+      }
+      if (last.getKey() < from) {
+        put(last.getKey(), new Part(from, part.stretch));
+      } else {
+        release(parts.remove(last.getKey()));
+      }
+    }
+  }
+
+  /** Returns null if the entry is absent. */
+  @Nullable Stretch stretchOf(long entry) {
+    Map.Entry<Long, Part> part = parts.floorEntry(entry);
+    return part == null || part.getValue().end <= entry ? null : part.getValue().stretch;
   }
 
   void noteExistence(long entry) {
     endEntry = Math.max(endEntry, entry + 1);
   }
 
-  /** Returns whether the location is still the entry's, and so whether the damage matters. */
-  boolean markDamaged(long entry, Location location) {
-    return location.equals(locations.get(entry)) && damaged.add(entry);
+  /** Returns whether that copy is still the entry's, and so whether the damage matters. */
+  boolean markDamaged(Wanted copy) {
+    return copy.stretch.equals(stretchOf(copy.entry)) && damaged.add(copy.entry);
   }
 
   void trim(long beforeEntry) {
@@ -63,28 +117,41 @@ final class LogCopy {
       return;
     }
     trimmedBefore = beforeEntry;
-    for (long entry = nextPresent(0); entry < beforeEntry; entry = nextPresent(entry + 1)) {
-      release(locations.remove(entry));
-    }
+    remove(0, beforeEntry);
     endsByFile.values().removeIf((long end) -> end <= beforeEntry);
     present.removeBefore(beforeEntry);
     damaged.headSet(beforeEntry).clear();
-    entriesByRegion
-        .values()
-        .forEach(entries -> entries.removeElements(0, indexOf(entries, beforeEntry)));
-    entriesByRegion.values().removeIf(LongArrayList::isEmpty);
   }
 
-  Location location(long entry) {
-    return Objects.requireNonNull(locations.get(entry));
-  }
-
-  /** Returns the entries in a range that have a record of the region. */
-  LongList entriesOf(long regionId, long from, long end) {
-    LongArrayList entries = entriesByRegion.get(regionId);
-    return entries == null
-        ? LongList.of()
-        : entries.subList(indexOf(entries, from), indexOf(entries, end));
+  /**
+   * Lists the first entries of a range, all of which must be present, and returns how far it got.
+   * It stops at a stretch without its index.
+   *
+   * @param regionId unless it is null, entries without a record of this region are passed over
+   */
+  long find(@Nullable Long regionId, long from, long end, int most, List<Wanted> into) {
+    long next = from;
+    while (next < end) {
+      Part part = requireNonNull(parts.floorEntry(next)).getValue();
+      StretchIndex index = part.stretch.index;
+      if (index == null) {
+        break;
+      }
+      long partEnd = Math.min(end, part.end);
+      PrimitiveIterator.OfLong entries =
+          regionId == null
+              ? LongStream.range(next, partEnd).iterator()
+              : index.entriesOf(regionId, next, partEnd).iterator();
+      while (entries.hasNext()) {
+        long entry = entries.nextLong();
+        if (into.size() == most) {
+          return entry;
+        }
+        into.add(new Wanted(entry, part.stretch, index.location(part.stretch.file, entry)));
+      }
+      next = partEnd;
+    }
+    return next;
   }
 
   /** Returns one past the last entry that keeps a file with a lower number, or 0. */
@@ -116,20 +183,5 @@ final class LogCopy {
 
   long trimmedBefore() {
     return trimmedBefore;
-  }
-
-  private static int indexOf(LongArrayList entries, long entry) {
-    int size = entries.size();
-    if (size == 0 || entries.getLong(size - 1) < entry) {
-      return size;
-    }
-    int found = LongArrays.binarySearch(entries.elements(), 0, size, entry);
-    return found >= 0 ? found : -found - 1;
-  }
-
-  private static void release(@Nullable Location location) {
-    if (location != null) {
-      location.file().release();
-    }
   }
 }

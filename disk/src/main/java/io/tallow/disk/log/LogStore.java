@@ -1,10 +1,12 @@
 package io.tallow.disk.log;
 
 import io.tallow.disk.DiskSettings;
+import io.tallow.disk.io.DamageException;
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.io.DiskCondition.Need;
 import io.tallow.disk.io.WorkLimit;
 import io.tallow.disk.log.EntryFormat.Directory;
+import io.tallow.disk.log.LogCopy.Wanted;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.DiskRequest.HeldEntries;
@@ -23,12 +25,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.PrimitiveIterator;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,8 +46,6 @@ public final class LogStore {
     List<byte[]> extract(long entry, Location location) throws IOException;
   }
 
-  private record Wanted(long entry, Location location) {}
-
   private record PagePlan(
       long lease, List<Wanted> wanted, long first, long end, int mostBytes, Extractor extractor) {}
 
@@ -57,10 +55,16 @@ public final class LogStore {
   private final Loop journalLoop;
   private final Journal journal;
   private final NavigableMap<Long, LogCopy> copies;
+  private final IndexCache indexes;
   private final WorkLimit reads;
 
   private LogStore(
-      Loop loop, Loop journalLoop, Journal journal, NavigableMap<Long, LogCopy> copies) {
+      Loop loop,
+      Loop journalLoop,
+      Journal journal,
+      NavigableMap<Long, LogCopy> copies,
+      IndexCache indexes) {
+    this.indexes = indexes;
     this.loop = loop;
     this.journalLoop = journalLoop;
     this.journal = journal;
@@ -71,31 +75,32 @@ public final class LogStore {
   public static CompletableFuture<LogStore> open(
       Loop loop, Loop journalLoop, Volume volume, DiskCondition condition, DiskSettings settings) {
     NavigableMap<Long, LogCopy> copies = new TreeMap<>();
+    var indexes = new IndexCache(settings.indexBytes());
     JournalScan.Findings findings =
         new JournalScan.Findings() {
           @Override
           public void intact(Directory directory, Location location) {
-            copyIn(copies, directory.lease()).add(directory, location);
+            copyIn(copies, indexes, directory.lease()).add(directory, location);
           }
 
           @Override
           public void existed(long lease, long entry) {
-            copyIn(copies, lease).noteExistence(entry);
+            copyIn(copies, indexes, lease).noteExistence(entry);
           }
         };
     return loop.offload(() -> JournalFiles.recover(volume, findings))
         .thenApply(found ->
             new JournalFiles(journalLoop, volume, condition, settings.journalFileBytes(), found))
         .thenApply(files -> new Journal(journalLoop, condition, settings, files))
-        .thenApply(journal -> new LogStore(loop, journalLoop, journal, copies));
+        .thenApply(journal -> new LogStore(loop, journalLoop, journal, copies, indexes));
   }
 
-  private static LogCopy copyIn(Map<Long, LogCopy> copies, long lease) {
-    return copies.computeIfAbsent(lease, _ -> new LogCopy());
+  private static LogCopy copyIn(Map<Long, LogCopy> copies, IndexCache indexes, long lease) {
+    return copies.computeIfAbsent(lease, _ -> new LogCopy(indexes));
   }
 
   private LogCopy copy(long lease) {
-    return copyIn(copies, lease);
+    return copyIn(copies, indexes, lease);
   }
 
   /**
@@ -136,47 +141,58 @@ public final class LogStore {
   /** Gives the pages of the first requests, as far as they are about one page's work together. */
   public CompletableFuture<List<Page>> read(List<ReadRecords> requests) {
     indexSynced();
-    return reads.run(() -> {
-      var reader =
-          new RecordReader(
-              LongOpenHashSet.toSet(requests.stream().mapToLong(ReadRecords::regionId)));
-      List<PagePlan> plans = new ArrayList<>();
-      for (int entries = 0; plans.size() < requests.size() && entries < PAGE_ENTRIES; ) {
-        plans.add(plan(requests.get(plans.size()), reader));
-        entries += plans.getLast().wanted().size();
+    ReadRecords first = requests.getFirst();
+    return reads.run(
+        () -> withIndexOf(first.lease(), first.firstEntry(), () -> readPages(plan(requests))));
+  }
+
+  private List<PagePlan> plan(List<ReadRecords> requests) {
+    var reader =
+        new RecordReader(LongOpenHashSet.toSet(requests.stream().mapToLong(ReadRecords::regionId)));
+    List<PagePlan> plans = new ArrayList<>();
+    for (int entries = 0; plans.size() < requests.size() && entries < PAGE_ENTRIES; ) {
+      ReadRecords next = requests.get(plans.size());
+      PagePlan plan =
+          plan(
+              next.lease(),
+              next.regionId(),
+              next.firstEntry(),
+              next.endEntry(),
+              Math.clamp(next.bytes(), 1, PAGE_BYTES),
+              (entry, location) ->
+                  reader.payloads(next.lease(), entry, location, next.regionId(), next.epoch()));
+      if (plan.end() == plan.first()) {
+        // Its index is not in memory, and is read once this request comes first.
+        break;
       }
-      return readPages(plans);
-    });
+      plans.add(plan);
+      entries += plan.wanted().size();
+    }
+    return plans;
   }
 
   public CompletableFuture<Page> read(ReadEntries request) {
-    long lease = request.lease();
     indexSynced();
-    return reads.run(() -> {
-      long end = servableEnd(lease, request.firstEntry(), request.endEntry());
-      PagePlan plan =
-          plan(
-              lease,
-              LongStream.range(request.firstEntry(), end).iterator(),
-              request.firstEntry(),
-              end,
-              PAGE_BYTES,
-              (entry, location) -> List.of(EntryReader.entry(lease, entry, location)));
-      return readPages(List.of(plan)).thenApply(List::getFirst);
-    });
+    long lease = request.lease();
+    long first = request.firstEntry();
+    Extractor whole = (entry, location) -> List.of(EntryReader.entry(lease, entry, location));
+    return reads.run(() ->
+        withIndexOf(
+                lease,
+                first,
+                () ->
+                    readPages(
+                        List.of(plan(lease, null, first, request.endEntry(), PAGE_BYTES, whole))))
+            .thenApply(List::getFirst));
   }
 
-  private PagePlan plan(ReadRecords request, RecordReader reader) {
-    long lease = request.lease();
-    long end = servableEnd(lease, request.firstEntry(), request.endEntry());
-    return plan(
-        lease,
-        copy(lease).entriesOf(request.regionId(), request.firstEntry(), end).iterator(),
-        request.firstEntry(),
-        end,
-        Math.clamp(request.bytes(), 1, PAGE_BYTES),
-        (entry, location) ->
-            reader.payloads(lease, entry, location, request.regionId(), request.epoch()));
+  /** Begins a read once the index that it starts with is in memory. */
+  private <T> CompletableFuture<T> withIndexOf(
+      long lease, long entry, Supplier<CompletableFuture<T>> read) {
+    Stretch stretch = copy(lease).stretchOf(entry);
+    return stretch == null || stretch.index != null
+        ? read.get()
+        : indexes.restore(stretch, loop).thenCompose(_ -> withIndexOf(lease, entry, read));
   }
 
   /** A page must not pass over an absent entry, which may hold a record that the reader needs. */
@@ -191,18 +207,14 @@ public final class LogStore {
 
   private PagePlan plan(
       long lease,
-      PrimitiveIterator.OfLong entries,
+      @Nullable Long regionId,
       long first,
       long end,
       int mostBytes,
       Extractor extractor) {
-    LogCopy copy = copy(lease);
     List<Wanted> wanted = new ArrayList<>();
-    while (entries.hasNext() && wanted.size() < PAGE_ENTRIES) {
-      long entry = entries.nextLong();
-      wanted.add(new Wanted(entry, copy.location(entry)));
-    }
-    long pageEnd = entries.hasNext() ? entries.nextLong() : end;
+    long pageEnd =
+        copy(lease).find(regionId, first, servableEnd(lease, first, end), PAGE_ENTRIES, wanted);
     return new PagePlan(lease, wanted, first, pageEnd, mostBytes, extractor);
   }
 
@@ -221,7 +233,7 @@ public final class LogStore {
     long lease = plan.lease();
     Wanted damaged = reading.damaged();
     LogCopy copy = copies.get(lease);
-    if (damaged != null && copy != null && copy.markDamaged(damaged.entry(), damaged.location())) {
+    if (damaged != null && copy != null && copy.markDamaged(damaged)) {
       LOG.error("entry {} of lease {} is damaged on this disk", damaged.entry(), lease);
     }
     if (reading.page().endEntry() == plan.first()) {
@@ -251,7 +263,11 @@ public final class LogStore {
         return new Reading(new Page(items, entries.toLongArray(), next.entry()), null);
       }
       try {
-        for (byte[] item : extractor.extract(next.entry(), next.location())) {
+        Location location = next.location();
+        if (location == null) {
+          throw new DamageException("a log entry cannot be found");
+        }
+        for (byte[] item : extractor.extract(next.entry(), location)) {
           items.add(item);
           entries.add(next.entry());
           bytes += item.length;
@@ -261,6 +277,11 @@ public final class LogStore {
       }
     }
     return new Reading(new Page(items, entries.toLongArray(), end), null);
+  }
+
+  /** Returns the memory of the logs' indexes. */
+  public long indexBytes() {
+    return indexes.heapBytes();
   }
 
   public List<Long> leases() {

@@ -120,6 +120,10 @@ public final class DiskNode {
             "Time spent writing and syncing the journal",
             condition.journalSeconds()),
         Metric.of(
+            "tallow_disk_log_index_bytes",
+            "Memory of the logs' indexes",
+            (double) service.logs.indexBytes()),
+        Metric.of(
             "tallow_disk_regions", "Regions with objects here", service.objects.regionCount()),
         Metric.of(
             "tallow_disk_copies_missing",

@@ -1,5 +1,9 @@
 package io.tallow.engine.memtable;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.function.LongConsumer;
+import java.util.BitSet;
 import io.tallow.model.batch.Cells;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.bytes.Bytes;
@@ -15,21 +19,32 @@ import org.jspecify.annotations.Nullable;
 final class CellReader {
   static final int ABSENT = -1;
 
+  /** Each row can have a shape of its own, whose layout is larger than the row. */
+  private static final long MOST_LAYOUT_BYTES = 1 << 20;
+
+  private static final long CHARGED_AT_ONCE = 16 << 10;
+  private static final long BYTES_PER_LAYOUT = 80;
+
   private final MemtableView view;
   private final int[] fields;
   private final FieldKind[] kinds;
-  private final @Nullable Layout[] layouts;
+  private final LongConsumer charge;
+  private final Int2ObjectMap<Layout> layouts = new Int2ObjectOpenHashMap<>(0);
   private final TextReader texts = new TextReader();
+  private int lastShape = ABSENT;
+  private Layout lastLayout = new Layout(new int[0], new int[0], 0);
+  private long layoutBytes;
+  private long chargedBytes = CHARGED_AT_ONCE;
 
   /** A shape's selected fields, ascending, and where their cells and its tail are in a row. */
   record Layout(int[] fields, int[] cells, int tail) {}
 
-  CellReader(MemtableView view, int[] fields) {
-    this.view = view;
+  CellReader(MemtableView view, int[] fields, LongConsumer charge) {
+ this.charge = charge; this.view = view;
     this.fields = fields;
     kinds = new FieldKind[fields.length];
     Arrays.setAll(kinds, field -> FieldKind.of(fields[field]));
-    layouts = new Layout[view.shapes.size()];
+    
   }
 
   /** Returns where a shape's rows have a field's cell, or {@link #ABSENT}. */
@@ -83,6 +98,19 @@ final class CellReader {
       System.arraycopy(runs.times.times, from, into.times, start, end - start);
     }
     into.size = end;
+  }
+
+  /** Adds the fields that a range of rows have. */
+  void collectFields(Runs runs, int from, int to, BitSet into) {
+    int shape = ABSENT;
+    for (int run = runs.runOf(from); from < to && runs.starts[run] < to; run++) {
+      if (runs.shapes[run] != shape) {
+        shape = runs.shapes[run];
+        for (int field : layout(shape).fields) {
+          into.set(field);
+        }
+      }
+    }
   }
 
   /** Appends the values of a range of rows to their columns, run by run. */
@@ -167,25 +195,56 @@ final class CellReader {
   }
 
   Layout layout(int shape) {
-    Layout layout = layouts[shape];
-    if (layout == null) {
-      layout = layoutOf(view.fieldsOf(shape));
-      layouts[shape] = layout;
+    if (shape != lastShape) {
+      Layout known = layouts.get(shape);
+      lastLayout = known != null ? known : keepLayoutOf(shape);
+      lastShape = shape;
     }
+    return lastLayout;
+  }
+
+  boolean hasRoomForLayouts() {
+    return layoutBytes < MOST_LAYOUT_BYTES;
+  }
+
+  void makeRoomForLayouts() {
+    forgetLayoutsPast(MOST_LAYOUT_BYTES / 2);
+  }
+
+  private void forgetLayoutsPast(long bytes) {
+    if (layoutBytes > bytes) {
+      layouts.clear();
+      layoutBytes = 0;
+    }
+  }
+
+  private Layout keepLayoutOf(int shape) {
+    forgetLayoutsPast(2 * MOST_LAYOUT_BYTES);
+    Layout layout = layoutOf(view.fieldsOf(shape));
+    layoutBytes += BYTES_PER_LAYOUT + 2L * Integer.BYTES * layout.fields.length;
+    if (layoutBytes > chargedBytes) {
+      long more = layoutBytes - chargedBytes + CHARGED_AT_ONCE;
+      charge.accept(more);
+      chargedBytes += more;
+    }
+    layouts.put(shape, layout);
     return layout;
   }
 
   private Layout layoutOf(int[] shapeFields) {
-    NavigableMap<Integer, Integer> cellOfField = new TreeMap<>();
+    // A selected field is in the high half, and its cell in the low.
+    long[] found = new long[shapeFields.length];
+    int count = 0;
     for (int i = 0; i < shapeFields.length; i++) {
       int field = Arrays.binarySearch(fields, shapeFields[i]);
       if (field >= 0) {
-        cellOfField.put(field, i * Cells.BYTES);
+        found[count++] = (long) field << Integer.SIZE | (long) i * Cells.BYTES;
       }
     }
-    return new Layout(
-        new IntArrayList(cellOfField.keySet()).toIntArray(),
-        new IntArrayList(cellOfField.values()).toIntArray(),
-        shapeFields.length * Cells.BYTES);
+    Arrays.sort(found, 0, count);
+    var layout = new Layout(new int[count], new int[count], shapeFields.length * Cells.BYTES);
+    Arrays.setAll(layout.fields, i -> (int) (found[i] >>> Integer.SIZE));
+    Arrays.setAll(layout.cells, i -> (int) found[i]);
+    return layout;
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.engine.memtable;
 
+import java.util.BitSet;
 import static io.tallow.engine.series.UnflushedRows.ORDINARY_ROW_BYTES;
 
 import io.tallow.engine.codec.Digits;
@@ -29,6 +30,9 @@ final class MemtableCursor extends SeriesSource {
   private final ChainWarmer warmer;
   private final int @Nullable [] candidates;
   private Samples[] columns = {};
+
+ /** The columns that have had samples lately. */
+ private final BitSet usedColumns = new BitSet(0);
   private int position;
   private int warmedUntil;
   private int series;
@@ -50,9 +54,8 @@ final class MemtableCursor extends SeriesSource {
     this.view = view;
     this.order = order;
     this.selection = selection;
-    cells = new CellReader(view, selection.fields());
-    warmer = new ChainWarmer(view, cells);
-    rows = new Runs(view, warmer, charge);
+    cells = new CellReader(view, selection.fields(), charge); warmer = new ChainWarmer(view, cells);
+    rows = new Runs(view, cells, warmer, charge);
     lastRow = new LastRow(view, cells);
     candidates = order.candidates(selection, view.tagSets);
     position = order.firstAtOrAfter(selection.keys().first()) - 1;
@@ -147,7 +150,17 @@ final class MemtableCursor extends SeriesSource {
   }
 
   @Override
-  public void read(int field, long minTime, long maxTime, Samples into) {
+  public void collectFields(long minTime, long maxTime, int count, BitSet into) {
+    for (long next = minTime; ; next = rows.wholeThrough() + 1) {
+      load(next);
+      cells.collectFields(rows, rows.firstAtOrAfter(next), rows.firstAfter(maxTime), into);
+      if (rows.wholeThrough() >= maxTime) {
+        return;
+      }
+    }
+  }
+
+  @Override public void read(int field, long minTime, long maxTime, Samples into) {
     load(minTime);
     readLoaded(field, minTime, maxTime, into);
     while (rows.wholeThrough() < maxTime) {
@@ -252,9 +265,11 @@ final class MemtableCursor extends SeriesSource {
       columns = new Samples[selection.fields().length];
       Arrays.setAll(columns, selection::newSamples);
     }
-    for (int field = 0; field < columns.length; field++) {
+    for (int field = usedColumns.nextSetBit(0); field >= 0; field = usedColumns.nextSetBit(field + 1)) {
+      usedColumns.set(field, columns[field].size > 0);
       empty(field);
     }
+    cells.collectFields(rows, from, to, usedColumns);
     cells.readAll(rows, from, to, columns, !hasLargeRows());
   }
 

@@ -35,6 +35,7 @@ final class Runs {
 
   private final MemtableView view;
   private final LongConsumer charge;
+ private final CellReader reader;
   private final LooseRows loose;
   private final Blocks blocks;
   private int series;
@@ -46,9 +47,10 @@ final class Runs {
   private long wholeThrough;
   private boolean isUniform;
 
-  Runs(MemtableView view, ChainWarmer warmer, LongConsumer charge) {
+  Runs(MemtableView view, CellReader reader, ChainWarmer warmer, LongConsumer charge) {
     this.view = view;
     this.charge = charge;
+ this.reader = reader;
     loose = new LooseRows(view, charge);
     blocks = new Blocks(view, warmer, charge);
   }
@@ -108,7 +110,7 @@ final class Runs {
       blocksFrom = minTime;
     }
     isCollected = true;
-    size = 0;
+ reader.makeRoomForLayouts(); size = 0;
     times.size = 0;
     isUniform = true;
     wholeFrom = minTime;
@@ -127,7 +129,7 @@ final class Runs {
       long time = takesLoose ? looseTime : blocks.nextTime();
       if (time > lastTime) {
         return;
-      } else if (times.size >= MOST_ROWS && time > times.times[times.size - 1]) {
+      } else if (isFull() && time > times.times[times.size - 1]) {
         wholeThrough = times.times[times.size - 1];
         return;
       } else if (takesLoose) {
@@ -136,6 +138,11 @@ final class Runs {
         addBlockRows(Math.min(Math.min(looseTime, blocks.nextTimeOfOthers()) - 1, lastTime));
       }
     }
+  }
+
+  /** A stretch is read field by field, so the layouts of all its shapes must be kept at once. */
+  private boolean isFull() {
+    return times.size >= MOST_ROWS || (!isUniform && !reader.hasRoomForLayouts());
   }
 
   private boolean comesBeforeBlocks(long time, int address) {
@@ -187,7 +194,7 @@ final class Runs {
   private void startRun(int address, int firstCell, int stride, int shape, long time) {
     if (size > 0 && shapes[size - 1] != shape) {
       isUniform = false;
-    } else if (size > 0 && times.times[times.size - 1] == time) {
+ var _ = reader.layout(shape); } else if (size > 0 && times.times[times.size - 1] == time) {
       // A row replaces an earlier one of its time and shape whole.
       times.size--;
       size -= times.size == starts[size - 1] ? 1 : 0;

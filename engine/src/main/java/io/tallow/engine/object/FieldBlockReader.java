@@ -66,6 +66,12 @@ final class FieldBlockReader {
     return entryChunk == chunk;
   }
 
+  /** Tells whether any of a series' chunks has an entry. */
+  boolean hasEntryIn(int firstChunk, int endChunk) {
+    
+    return seek(firstChunk, firstChunk) || (entryChunk > firstChunk && entryChunk < endChunk);
+  }
+
   /**
    * Each entry's header says where the next is, so stepping over them waits for memory every time.
    * Touching the next cache lines first overlaps those waits.

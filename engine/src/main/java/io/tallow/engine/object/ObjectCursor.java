@@ -1,5 +1,7 @@
 package io.tallow.engine.object;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import io.tallow.engine.codec.Digits;
 import io.tallow.engine.series.ChunkSink;
 import io.tallow.engine.series.Selection;
@@ -32,6 +34,12 @@ final class ObjectCursor extends SeriesSource {
   private long stripeMaxTime;
   private int blocksOpened;
 
+  /** The fields that have a block in the stripe, and those of them that the series has. */
+  private final IntArrayList fieldsOfStripe = new IntArrayList();
+
+  private final BitSet fieldsOfSeries = new BitSet(0);
+  private boolean knowsFieldsOfSeries;
+
   ObjectCursor(List<Stripe> stripes, byte[][] pages, Selection selection, Decoders decoders) {
     this.stripes = stripes;
     this.pages = pages;
@@ -60,7 +68,7 @@ final class ObjectCursor extends SeriesSource {
       if (key >= selection.keys().first() && selection.tags().matches(page, tagOffset, tagLength)) {
         setSeries(key, page, tagOffset, tagLength);
         chunksOpen = false;
-        return true;
+ knowsFieldsOfSeries = false; return true;
       }
     }
     return false;
@@ -75,15 +83,15 @@ final class ObjectCursor extends SeriesSource {
     seriesLeft = stripe.extent().seriesCount();
     stripeMinTime = stripe.extent().minTime();
     stripeMaxTime = stripe.extent().maxTime();
-    nextChunk = 0;
-    blocksOpened++;
+    nextChunk = 0; blocksOpened++;
+ fieldsOfStripe.clear();
     for (int field = 0; field < fieldBlocks.length; field++) {
       int block = stripe.blockOf(selection.fields()[field]);
       if (block < 0) {
         fieldBlocks[field].open(NO_PAGE, 0, 0);
       } else {
-        fieldBlocks[field].open(pages[stripe.page(block)], stripe.start(block), stripe.end(block));
-        blocksOpened++;
+        fieldBlocks[field].open(pages[stripe.page(block)], stripe.start(block), stripe.end(block)); blocksOpened++;
+ fieldsOfStripe.add(field);
       }
     }
     return true;
@@ -110,6 +118,21 @@ final class ObjectCursor extends SeriesSource {
     openChunks();
     int last = chunks.firstReaching(minTime) + windowChunks - 1;
     return last < chunks.count() - 1 ? chunks.maxTime(last) : Long.MAX_VALUE;
+  }
+
+  @Override
+  public void collectFields(long minTime, long maxTime, int count, BitSet into) {
+    if (!knowsFieldsOfSeries) {
+      knowsFieldsOfSeries = true;
+      fieldsOfSeries.clear();
+      for (int i = 0; i < fieldsOfStripe.size(); i++) {
+        int field = fieldsOfStripe.getInt(i);
+        if (fieldBlocks[field].hasEntryIn(firstChunk, nextChunk)) {
+          fieldsOfSeries.set(field);
+        }
+      }
+    }
+    into.or(fieldsOfSeries);
   }
 
   /** A part ends with its chunk, or sooner if that has long texts. */

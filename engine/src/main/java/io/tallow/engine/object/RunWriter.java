@@ -1,5 +1,6 @@
 package io.tallow.engine.object;
 
+import java.util.BitSet;
 import io.tallow.engine.codec.Digits;
 import io.tallow.engine.codec.Effort;
 import io.tallow.engine.series.Extent;
@@ -52,7 +53,8 @@ public final class RunWriter {
   private final List<ObjectBuilder.Built> finished = new ArrayList<>();
   private final TagHash tagHash = new TagHash();
   private final IntSet tagHashes = new IntOpenHashSet();
-  private int[] fields = {};
+  private final BitSet fieldsOfWindow = new BitSet();
+ private int[] fields = {};
   private FieldBlockWriter[] fieldBlocks = {};
   private byte[] windowsAsDoubles = {};
   private ObjectBuilder object;
@@ -118,19 +120,26 @@ public final class RunWriter {
     Samples rows = merger.rowTimes();
     if (!isInWindow) {
       pieceRows = Math.ceilDiv(rows.size, Math.ceilDiv(rows.size, chunkRows(rows)));
-    }
+ merger.fieldsOfWindow(fieldsOfWindow);
+ nextField = 0;
+ skipAbsentFields(); }
     if (nextField < fields.length) {
       addField(merger, rows);
-    }
+ skipAbsentFields(); }
     isInWindow = nextField < fields.length;
     if (!isInWindow || isFull()) {
-      nextField = isInWindow ? nextField : 0;
+      
       addRowTimes(rows);
     }
     if (isFull()) {
       endSeries(merger);
     }
     return rows.size;
+  }
+
+  private void skipAbsentFields() {
+    int next = fieldsOfWindow.nextSetBit(nextField);
+    nextField = next < 0 ? fields.length : next;
   }
 
   private void endSeries(SeriesMerger merger) {

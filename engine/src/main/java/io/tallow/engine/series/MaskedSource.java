@@ -1,5 +1,6 @@
 package io.tallow.engine.series;
 
+import java.util.BitSet;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.scan.Samples;
 import java.util.ArrayList;
@@ -111,7 +112,11 @@ public final class MaskedSource extends SeriesSource {
   }
 
   @Override
-  public long noRowUntil(long minTime) {
+  public void collectFields(long minTime, long maxTime, int count, BitSet into) {
+    object.collectFields(minTime, maxTime, count, into);
+  }
+
+  @Override public long noRowUntil(long minTime) {
     return object.noRowUntil(minTime);
   }
 

@@ -1,5 +1,6 @@
 package io.tallow.engine.series;
 
+import java.util.BitSet;
 import io.tallow.engine.codec.Digits;
 import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.ScanStatistics;
@@ -12,6 +13,9 @@ import java.util.List;
 public final class SeriesMerger {
   private static final int MOST_WINDOW_ROWS = 4096;
   private static final int FEWEST_WINDOW_ROWS = 32;
+
+ /** So few are sooner read than looked for. */
+ private static final int FEW_FIELDS = 16;
 
   private final Selection selection;
   private final List<SeriesSource> sources;
@@ -197,6 +201,27 @@ public final class SeriesMerger {
 
   public Samples rowTimes() {
     return rowTimes;
+  }
+
+  /** Replaces a set's contents with the fields that may have samples in the window. */
+  public void fieldsOfWindow(BitSet into) {
+    collectFields(reading, readingCount, windowStart, windowEnd, into);
+  }
+
+  /** The same for all of the current series. It needs no window. */
+  void fieldsOfSeries(BitSet into) {
+    collectFields(current, currentCount, selection.minTime(), selection.maxTime(), into);
+  }
+
+  private void collectFields(SeriesSource[] from, int sources, long minTime, long maxTime, BitSet into) {
+    int count = selection.fields().length;
+    into.clear();
+    if (count <= FEW_FIELDS) {
+      into.set(0, count);
+    }
+    for (int i = 0; i < sources && into.nextClearBit(0) < count; i++) {
+      from[i].collectFields(minTime, maxTime, count, into);
+    }
   }
 
   /** Replaces a buffer's contents with one field's samples in the window. */

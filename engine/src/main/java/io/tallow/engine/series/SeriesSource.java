@@ -1,5 +1,6 @@
 package io.tallow.engine.series;
 
+import java.util.BitSet;
 import io.tallow.engine.codec.Digits;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
@@ -31,6 +32,14 @@ public abstract class SeriesSource {
   /** Returns a time up to which a field takes about so many bytes at most, from {@code minTime}. */
   public long partEnd(int field, long minTime, long bytes) {
     return windowEnd(minTime, 1);
+  }
+
+  /**
+   * Adds the fields, of so many, that the series may have in a window which was just begun. A table
+   * can have thousands, of which each series has a few.
+   */
+  public void collectFields(long minTime, long maxTime, int count, BitSet into) {
+    into.set(0, count);
   }
 
   /** Appends a field's samples between two times, both included, oldest first. */

@@ -1,6 +1,5 @@
 package io.tallow.engine;
 
-import java.util.Arrays;
 import static io.tallow.engine.Turbines.FARM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -84,7 +84,8 @@ class SparseTableTest {
     byte[] rows = batch.toBytes();
     var memtable = new Memtable(0, new PagePool(0));
     memtable.apply(rows);
-    int[] fields = IntStream.range(0, 200).map(f -> FieldKind.DOUBLE.field(FIRST_FIELD + f)).toArray();
+    int[] fields =
+        IntStream.range(0, 200).map(f -> FieldKind.DOUBLE.field(FIRST_FIELD + f)).toArray();
     var all = new Selection(KeyRange.ALL, Long.MIN_VALUE, Long.MAX_VALUE, fields, TagMatcher.ANY);
     var charged = new AtomicLong();
     var merger = new SeriesMerger(all, List.of(memtable.view().open(all, charged::addAndGet)));

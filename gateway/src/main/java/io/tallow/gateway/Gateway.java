@@ -101,13 +101,13 @@ public final class Gateway {
     router = new Router(loop, network, self, coordinators);
     int cores = config.cores();
     var door = new Door(loop, cores);
-    writer = new Writer(router, door);
+    long budget = config.memoryBytes() / HEAP_PER_BUDGET;
+    writer = new Writer(router, door, budget / 2);
     latencies = new Latencies(router);
     writer.counts().tell(latencies::stored);
     var workers = new SharedWorkers(loop, cores);
     var turns = new SharedLoop(loop);
     authenticator = new Authenticator(router.mirror(), config.rootToken());
-    long budget = config.memoryBytes() / HEAP_PER_BUDGET;
     var bodies =
         new MemoryBudget("a gateway's memory for request bodies", budget, ErrorCode.TOO_LARGE);
     var queries =

@@ -53,7 +53,7 @@ public final class SimulatedGateway {
             new PeerNetwork(own.loop(), own.network(), Role.GATEWAY),
             identity("gateway", Role.GATEWAY),
             List.of(coordinatorMachine.address()));
-    writer = new Writer(router, new Door(own.loop(), 2));
+    writer = new Writer(router, new Door(own.loop(), 2), 64 << 20);
     world.await(router.start());
   }
 

@@ -295,7 +295,7 @@ final class TextClient {
 
   private static Front newFront(World world, Router router) {
     var door = new Door(router.loop(), 2);
-    var writer = new Writer(router, door);
+    var writer = new Writer(router, door, 64 << 20);
     var tokens = new Authenticator(router.mirror(), ROOT);
     Loop loop = router.loop();
     var memory = new MemoryBudget("memory", 1 << 30, ErrorCode.LIMIT_EXCEEDED);

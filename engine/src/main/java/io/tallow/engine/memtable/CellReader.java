@@ -1,18 +1,15 @@
 package io.tallow.engine.memtable;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.function.LongConsumer;
-import java.util.BitSet;
 import io.tallow.model.batch.Cells;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.bytes.Bytes;
 import io.tallow.model.bytes.TextReader;
 import io.tallow.model.scan.Samples;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.BitSet;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the selected fields of memtable rows, whatever shapes they have. */
@@ -40,11 +37,11 @@ final class CellReader {
   record Layout(int[] fields, int[] cells, int tail) {}
 
   CellReader(MemtableView view, int[] fields, LongConsumer charge) {
- this.charge = charge; this.view = view;
+    this.charge = charge;
+    this.view = view;
     this.fields = fields;
     kinds = new FieldKind[fields.length];
     Arrays.setAll(kinds, field -> FieldKind.of(fields[field]));
-    
   }
 
   /** Returns where a shape's rows have a field's cell, or {@link #ABSENT}. */

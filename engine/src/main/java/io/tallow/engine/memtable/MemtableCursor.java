@@ -1,6 +1,5 @@
 package io.tallow.engine.memtable;
 
-import java.util.BitSet;
 import static io.tallow.engine.series.UnflushedRows.ORDINARY_ROW_BYTES;
 
 import io.tallow.engine.codec.Digits;
@@ -10,6 +9,7 @@ import io.tallow.model.bytes.ByteInterner;
 import io.tallow.model.bytes.TextReader;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +31,9 @@ final class MemtableCursor extends SeriesSource {
   private final int @Nullable [] candidates;
   private Samples[] columns = {};
 
- /** The columns that have had samples lately. */
- private final BitSet usedColumns = new BitSet(0);
+  /** The columns that have had samples lately. */
+  private final BitSet usedColumns = new BitSet(0);
+
   private int position;
   private int warmedUntil;
   private int series;
@@ -54,7 +55,8 @@ final class MemtableCursor extends SeriesSource {
     this.view = view;
     this.order = order;
     this.selection = selection;
-    cells = new CellReader(view, selection.fields(), charge); warmer = new ChainWarmer(view, cells);
+    cells = new CellReader(view, selection.fields(), charge);
+    warmer = new ChainWarmer(view, cells);
     rows = new Runs(view, cells, warmer, charge);
     lastRow = new LastRow(view, cells);
     candidates = order.candidates(selection, view.tagSets);
@@ -160,7 +162,8 @@ final class MemtableCursor extends SeriesSource {
     }
   }
 
-  @Override public void read(int field, long minTime, long maxTime, Samples into) {
+  @Override
+  public void read(int field, long minTime, long maxTime, Samples into) {
     load(minTime);
     readLoaded(field, minTime, maxTime, into);
     while (rows.wholeThrough() < maxTime) {
@@ -265,7 +268,9 @@ final class MemtableCursor extends SeriesSource {
       columns = new Samples[selection.fields().length];
       Arrays.setAll(columns, selection::newSamples);
     }
-    for (int field = usedColumns.nextSetBit(0); field >= 0; field = usedColumns.nextSetBit(field + 1)) {
+    for (int field = usedColumns.nextSetBit(0);
+        field >= 0;
+        field = usedColumns.nextSetBit(field + 1)) {
       usedColumns.set(field, columns[field].size > 0);
       empty(field);
     }

@@ -35,7 +35,7 @@ final class Runs {
 
   private final MemtableView view;
   private final LongConsumer charge;
- private final CellReader reader;
+  private final CellReader reader;
   private final LooseRows loose;
   private final Blocks blocks;
   private int series;
@@ -50,7 +50,7 @@ final class Runs {
   Runs(MemtableView view, CellReader reader, ChainWarmer warmer, LongConsumer charge) {
     this.view = view;
     this.charge = charge;
- this.reader = reader;
+    this.reader = reader;
     loose = new LooseRows(view, charge);
     blocks = new Blocks(view, warmer, charge);
   }
@@ -110,7 +110,8 @@ final class Runs {
       blocksFrom = minTime;
     }
     isCollected = true;
- reader.makeRoomForLayouts(); size = 0;
+    reader.makeRoomForLayouts();
+    size = 0;
     times.size = 0;
     isUniform = true;
     wholeFrom = minTime;
@@ -194,7 +195,8 @@ final class Runs {
   private void startRun(int address, int firstCell, int stride, int shape, long time) {
     if (size > 0 && shapes[size - 1] != shape) {
       isUniform = false;
- var _ = reader.layout(shape); } else if (size > 0 && times.times[times.size - 1] == time) {
+      var _ = reader.layout(shape);
+    } else if (size > 0 && times.times[times.size - 1] == time) {
       // A row replaces an earlier one of its time and shape whole.
       times.size--;
       size -= times.size == starts[size - 1] ? 1 : 0;

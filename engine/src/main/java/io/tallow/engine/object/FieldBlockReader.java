@@ -68,7 +68,7 @@ final class FieldBlockReader {
 
   /** Tells whether any of a series' chunks has an entry. */
   boolean hasEntryIn(int firstChunk, int endChunk) {
-    
+
     return seek(firstChunk, firstChunk) || (entryChunk > firstChunk && entryChunk < endChunk);
   }
 

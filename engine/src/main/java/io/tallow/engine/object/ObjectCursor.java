@@ -1,7 +1,5 @@
 package io.tallow.engine.object;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 import io.tallow.engine.codec.Digits;
 import io.tallow.engine.series.ChunkSink;
 import io.tallow.engine.series.Selection;
@@ -10,7 +8,9 @@ import io.tallow.model.batch.FieldKind;
 import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.Summary;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** Reads some stripes of an object, whose pages are at hand, decoding only what is asked for. */
@@ -68,7 +68,8 @@ final class ObjectCursor extends SeriesSource {
       if (key >= selection.keys().first() && selection.tags().matches(page, tagOffset, tagLength)) {
         setSeries(key, page, tagOffset, tagLength);
         chunksOpen = false;
- knowsFieldsOfSeries = false; return true;
+        knowsFieldsOfSeries = false;
+        return true;
       }
     }
     return false;
@@ -83,15 +84,17 @@ final class ObjectCursor extends SeriesSource {
     seriesLeft = stripe.extent().seriesCount();
     stripeMinTime = stripe.extent().minTime();
     stripeMaxTime = stripe.extent().maxTime();
-    nextChunk = 0; blocksOpened++;
- fieldsOfStripe.clear();
+    nextChunk = 0;
+    blocksOpened++;
+    fieldsOfStripe.clear();
     for (int field = 0; field < fieldBlocks.length; field++) {
       int block = stripe.blockOf(selection.fields()[field]);
       if (block < 0) {
         fieldBlocks[field].open(NO_PAGE, 0, 0);
       } else {
-        fieldBlocks[field].open(pages[stripe.page(block)], stripe.start(block), stripe.end(block)); blocksOpened++;
- fieldsOfStripe.add(field);
+        fieldBlocks[field].open(pages[stripe.page(block)], stripe.start(block), stripe.end(block));
+        blocksOpened++;
+        fieldsOfStripe.add(field);
       }
     }
     return true;

@@ -1,6 +1,5 @@
 package io.tallow.engine.object;
 
-import java.util.BitSet;
 import io.tallow.engine.codec.Digits;
 import io.tallow.engine.codec.Effort;
 import io.tallow.engine.series.Extent;
@@ -18,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,7 @@ public final class RunWriter {
   private final TagHash tagHash = new TagHash();
   private final IntSet tagHashes = new IntOpenHashSet();
   private final BitSet fieldsOfWindow = new BitSet();
- private int[] fields = {};
+  private int[] fields = {};
   private FieldBlockWriter[] fieldBlocks = {};
   private byte[] windowsAsDoubles = {};
   private ObjectBuilder object;
@@ -120,15 +120,17 @@ public final class RunWriter {
     Samples rows = merger.rowTimes();
     if (!isInWindow) {
       pieceRows = Math.ceilDiv(rows.size, Math.ceilDiv(rows.size, chunkRows(rows)));
- merger.fieldsOfWindow(fieldsOfWindow);
- nextField = 0;
- skipAbsentFields(); }
+      merger.fieldsOfWindow(fieldsOfWindow);
+      nextField = 0;
+      skipAbsentFields();
+    }
     if (nextField < fields.length) {
       addField(merger, rows);
- skipAbsentFields(); }
+      skipAbsentFields();
+    }
     isInWindow = nextField < fields.length;
     if (!isInWindow || isFull()) {
-      
+
       addRowTimes(rows);
     }
     if (isFull()) {

@@ -1,13 +1,13 @@
 package io.tallow.engine.series;
 
-import java.util.BitSet;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** Of each of a merger's series, only the last row and each field's last sample. */
 public final class LastValues extends BufferedSource {
   private final SeriesMerger merger;
- private final BitSet present = new BitSet();
+  private final BitSet present = new BitSet();
 
   public LastValues(SeriesMerger merger) {
     super(new Samples[merger.selection().fields().length], new Samples(Samples.Holds.ONLY_TIMES));
@@ -31,7 +31,9 @@ public final class LastValues extends BufferedSource {
     }
     long[] distinct = Arrays.stream(rowTimes.times, 0, rowTimes.size).sorted().distinct().toArray();
     System.arraycopy(distinct, 0, rowTimes.times, 0, distinct.length);
-    rowTimes.size = distinct.length; return true; }
+    rowTimes.size = distinct.length;
+    return true;
+  }
 
   @Override
   public void collectFields(long minTime, long maxTime, int count, BitSet into) {

@@ -1,10 +1,10 @@
 package io.tallow.engine.series;
 
-import java.util.BitSet;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.scan.Samples;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -116,7 +116,8 @@ public final class MaskedSource extends SeriesSource {
     object.collectFields(minTime, maxTime, count, into);
   }
 
-  @Override public long noRowUntil(long minTime) {
+  @Override
+  public long noRowUntil(long minTime) {
     return object.noRowUntil(minTime);
   }
 

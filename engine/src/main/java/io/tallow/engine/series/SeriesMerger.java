@@ -1,9 +1,9 @@
 package io.tallow.engine.series;
 
-import java.util.BitSet;
 import io.tallow.engine.codec.Digits;
 import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.ScanStatistics;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -14,8 +14,8 @@ public final class SeriesMerger {
   private static final int MOST_WINDOW_ROWS = 4096;
   private static final int FEWEST_WINDOW_ROWS = 32;
 
- /** So few are sooner read than looked for. */
- private static final int FEW_FIELDS = 16;
+  /** So few are sooner read than looked for. */
+  private static final int FEW_FIELDS = 16;
 
   private final Selection selection;
   private final List<SeriesSource> sources;
@@ -213,7 +213,8 @@ public final class SeriesMerger {
     collectFields(current, currentCount, selection.minTime(), selection.maxTime(), into);
   }
 
-  private void collectFields(SeriesSource[] from, int sources, long minTime, long maxTime, BitSet into) {
+  private void collectFields(
+      SeriesSource[] from, int sources, long minTime, long maxTime, BitSet into) {
     int count = selection.fields().length;
     into.clear();
     if (count <= FEW_FIELDS) {

@@ -1,9 +1,9 @@
 package io.tallow.engine.series;
 
-import java.util.BitSet;
 import io.tallow.engine.codec.Digits;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * A cursor over the selected series of one memtable or object, in order of key and then of tag set.

@@ -124,7 +124,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     if (changed != null) {
       plan.follow(changed);
     }
-    plan.limitTo(writer.quotas.seriesOf(catalog, plan.database()));
+    plan.limitTo(writer.quotas.seriesOf(catalog, plan.database(), nowNanos));
     plan.predictWith(writer.usualLines);
     var filled = CompletableFuture.supplyAsync(() -> fillUnlessLate(plan), encoder);
     if (!filled.isDone()) {

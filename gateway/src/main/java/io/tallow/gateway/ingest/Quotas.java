@@ -1,12 +1,16 @@
 package io.tallow.gateway.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +21,10 @@ final class Quotas {
   /** Collectors flush every ten seconds, so that much may come at once. */
   private static final long BURST = 10 * SECOND;
 
+  private static final long TIDY_PERIOD = 60 * SECOND;
+
   private final Loop loop;
+  private final MemoryBudget memory;
 
   /** When a database's samples so far will have been paid for. Another rate starts afresh. */
   private record Debt(long rate, long paidAt) {}
@@ -26,19 +33,52 @@ final class Quotas {
 
   private final Map<Long, ActiveSeries> series = new HashMap<>();
 
-  Quotas(Loop loop) {
+  private long tidiedAt;
+
+  Quotas(Loop loop, long bytesForSeries) {
     this.loop = loop;
+    memory =
+        new MemoryBudget("a gateway's memory for quotas", bytesForSeries, ErrorCode.LIMIT_EXCEEDED);
   }
 
   /** Gives null for a database whose series are not limited. */
-  @Nullable ActiveSeries seriesOf(Catalog catalog, Database database) {
+  @Nullable ActiveSeries seriesOf(Catalog catalog, Database database, long nowNanos) {
     long quota = database.options().maxSeries();
     ActiveSeries known = series.get(database.id());
-    if (quota == (known == null ? 0 : known.quota())) {
-      return known;
+    if (quota != (known == null ? 0 : known.quota())) {
+      forget(database.id());
+      known =
+          quota == 0 ? null : new ActiveSeries(quota, memory.open(String.valueOf(database.id())));
+      if (known != null) {
+        series.put(database.id(), known);
+      }
     }
-    series.keySet().retainAll(catalog.databaseNames().keySet());
-    return series.compute(database.id(), (_, _) -> quota == 0 ? null : new ActiveSeries(quota));
+    if (known != null && Math.abs(loop.nanoTime() - tidiedAt) >= TIDY_PERIOD) {
+      tidy(catalog, nowNanos);
+    }
+    return known;
+  }
+
+  /** Databases that are gone or idle must give up their memory, though nobody asks for them. */
+  private void tidy(Catalog catalog, long nowNanos) {
+    tidiedAt = loop.nanoTime();
+    for (long id : List.copyOf(series.keySet())) {
+      String name = catalog.databaseNames().get(id);
+      ActiveSeries counted = requireNonNull(series.get(id));
+      if (name == null
+          || catalog.database(name).database().options().maxSeries() != counted.quota()) {
+        forget(id);
+      } else {
+        var _ = counted.room(nowNanos);
+      }
+    }
+  }
+
+  private void forget(long databaseId) {
+    ActiveSeries known = series.remove(databaseId);
+    if (known != null) {
+      known.close();
+    }
   }
 
   /** A request is let into debt, so that one larger than the burst is not refused for ever. */

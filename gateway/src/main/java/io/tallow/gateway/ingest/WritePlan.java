@@ -178,7 +178,12 @@ public final class WritePlan {
 
   BadLine refuseSeries(ActiveSeries full) {
     return refuseByOption(
-        "the series is new, and the database is at its max_series of " + full.quota());
+        "the series is new, and the database is at "
+            + (full.lacksMemory()
+                ? "the most series that this gateway's memory can count, short of "
+                : "")
+            + "its max_series of "
+            + full.quota());
   }
 
   /**

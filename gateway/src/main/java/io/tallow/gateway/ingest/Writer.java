@@ -30,11 +30,12 @@ public final class Writer {
   private final IngestCounts counts = new IngestCounts();
   private final Map<Need, CompletableFuture<Catalog>> ensuring = new HashMap<>();
 
-  public Writer(Router router, Door door) {
+  /** Takes how much memory the quotas of series may use. */
+  public Writer(Router router, Door door, long bytesForQuotas) {
     this.door = door;
     this.router = router;
 
-    this.quotas = new Quotas(router.loop());
+    this.quotas = new Quotas(router.loop(), bytesForQuotas);
     this.backfills = new Backfills(router);
     this.closedTimes = new ClosedTimes(router.loop());
   }

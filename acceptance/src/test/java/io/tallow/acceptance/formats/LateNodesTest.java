@@ -69,7 +69,7 @@ class LateNodesTest {
 
     byHand.getFirst().destroyForcibly().onExit().join();
     Pause.sleep(Duration.ofSeconds(6));
-    assertThat(cluster.run("version", "--turn-on")).contains("runs at version 6");
+    assertThat(cluster.run("version", "--turn-on")).contains("runs at version 7");
   }
 
   @Test

@@ -35,7 +35,7 @@ class CopiedBackupTest {
   @BeforeEach
   void foundAtVersion5() throws Exception {
     cluster = LocalCluster.attach(top.resolve("cluster"));
-    Path launcher = new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow");
+    Path launcher = new Releases(top).installOneThatSpeaksUpTo(5).resolve("bin/tallow");
     Programs.run(
         List.of(
             launcher.toString(),

@@ -139,8 +139,10 @@ final class ClusterVersion {
   /** Call it when a node has joined. */
   void finishFounding() {
     ClusterState state = workspace.state();
-    if (state.isFounding() && state.version() < own.newest() && coordinatorsHave(own.newest())) {
-      workspace.change(new Change.VersionRaised(own.newest()));
+    for (int version = own.newest(); state.isFounding() && version > state.version(); version--) {
+      if (coordinatorsHave(version)) {
+        workspace.change(new Change.VersionRaised(version));
+      }
     }
   }
 

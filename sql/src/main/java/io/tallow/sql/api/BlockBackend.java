@@ -305,7 +305,7 @@ final class BlockBackend extends ForwardingBackend {
     if (!table.equals(presentVersionOf(table))) {
       throw new StaleSchemaException();
     }
-    Database database = requireNonNull(database(table.databaseId()));
+    Database database = databaseOf(table);
     List<String> names = columns.stream().map(Column::name).toList();
     block.add(
         database, new SchemaChange.PutRows(database.name(), table.name(), effect, names, values));

@@ -33,6 +33,16 @@ public interface ReadBackend {
     return databases().stream().filter(each -> each.id() == id).findAny().orElse(null);
   }
 
+  /** The database may have been dropped since the statement looked the table up. */
+  default Database databaseOf(TableSchema table) {
+    Database database = database(table.databaseId());
+    if (database == null) {
+      throw new TallowException(
+          ErrorCode.UNKNOWN_DATABASE, "the database of \"" + table.name() + "\" has been dropped");
+    }
+    return database;
+  }
+
   /** The databases that the client may read. */
   Collection<Database> databases();
 

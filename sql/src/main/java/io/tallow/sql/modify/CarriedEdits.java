@@ -156,7 +156,7 @@ public record CarriedEdits(Session session, TableSchema table) {
             .toList();
     Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
     listed.edits().forEach(edit -> edits.put(RowKey.of(key, keyOf(edit)::get), edit));
-    Database database = requireNonNull(session.backend().database(table.databaseId()));
+    Database database = session.backend().databaseOf(table);
     return session
         .backend()
         .writeCounts(table)

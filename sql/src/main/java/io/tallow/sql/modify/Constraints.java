@@ -1,6 +1,5 @@
 package io.tallow.sql.modify;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -108,7 +107,7 @@ public final class Constraints {
       return completedFuture(after);
     }
     Backend backend = session.backend();
-    Database database = requireNonNull(backend.database(after.databaseId()));
+    Database database = backend.databaseOf(after);
     CompletableFuture<?> counted =
         !session.carries(after)
             ? completedFuture(after)

@@ -1,6 +1,5 @@
 package io.tallow.sql.modify;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.SessionLock;
@@ -53,7 +52,6 @@ public final class WriteTurns {
     session
         .transaction()
         .block()
-        .advanceSerial(
-            requireNonNull(session.backend().database(table.databaseId())), table, lastSerial);
+        .advanceSerial(session.backend().databaseOf(table), table, lastSerial);
   }
 }

@@ -53,6 +53,14 @@ final class SimulatedRig extends SqlStage implements Rig {
   }
 
   @Override
+  public CompletableFuture<Answer> startUnderKey(int gateway, String statements, String key) {
+    return clients
+        .get(gateway)
+        .timed(DATABASE, statements, key, Duration.ZERO)
+        .thenApply(SimulatedRig::convert);
+  }
+
+  @Override
   public Connection connect(int gateway) {
     return clients.get(gateway).connect(DATABASE).andThen(SimulatedRig::convert)::apply;
   }

@@ -15,13 +15,17 @@ final class BlockOverlaps {
   private static final String READINGS = "CREATE TABLE t (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)";
   private static final String REQUIRE = "ALTER TABLE assets ALTER n SET NOT NULL";
   private static final String LACKING = "INSERT INTO assets (id) VALUES (2)";
+  private static final String LATER_WRITE = "INSERT INTO assets (id, n) VALUES (1, 500)";
+  private static final String EMPTYING =
+      "BEGIN; TRUNCATE assets; CREATE VIEW v AS SELECT 1; COMMIT";
+  private static final String KEY = "once";
 
   private static final Overtaking READ_ROW =
       new Overtaking(
           "S19: a write to a row that a block has read",
           List.of(ASSETS, FIRST_ASSET),
           "BEGIN; UPDATE assets SET n = n + 1; COMMIT",
-          List.of("INSERT INTO assets VALUES (1, 500)"),
+          List.of(LATER_WRITE),
           NUMBERS,
           List.of("40001 ok [[500]]", "ok ok [[500]]", "ok ok [[501]]"));
 
@@ -44,7 +48,11 @@ final class BlockOverlaps {
         UNCHECKED_ROW.at("plan"),
         UNCHECKED_ROW.at("commit"),
         new Overlap("S19: a write after a failed COMMIT", BlockOverlaps::writeAfterAFailedCommit),
-        new Overlap("S19: a write after a failed reload", BlockOverlaps::writeAfterAFailedReload));
+        new Overlap("S19: a write after a failed reload", BlockOverlaps::writeAfterAFailedReload),
+        writeAfterAFailedKeyedBlock("truncation", EMPTYING),
+        writeAfterAFailedKeyedBlock("insert", "BEGIN; " + FIRST_ASSET + "; COMMIT"),
+        new Overlap("S19: a keyed block that its repeat awaits", BlockOverlaps::awaitedByARepeat),
+        new Overlap("S19: a keyed block that is repeated late", BlockOverlaps::repeatedLate));
   }
 
   private static void renameBehindAWrite(Script script) throws IOException {
@@ -74,7 +82,7 @@ final class BlockOverlaps {
           loader, "BEGIN", "TRUNCATE assets", FIRST_ASSET, "SET LOCAL statement_timeout = '2s'");
       try (Closeable _ = script.rig.hold("plan")) {
         loader.send("COMMIT");
-        script.run("INSERT INTO assets VALUES (1, 500)");
+        script.run(LATER_WRITE);
       }
     }
     expectTheLaterWrite(script);
@@ -85,14 +93,71 @@ final class BlockOverlaps {
     try (Closeable _ = script.rig.hold("plan")) {
       var commit = script.rig.start(0, "BEGIN; " + FIRST_ASSET + "; COMMIT", Duration.ofSeconds(2));
       script.await(script.awaitStep("plan", commit));
-      script.run("INSERT INTO assets VALUES (1, 500)");
+      script.run(LATER_WRITE);
     }
     expectTheLaterWrite(script);
   }
 
-  private static void expectTheLaterWrite(Script script) throws IOException {
-    // This change waits for the block to end.
+  private static Overlap writeAfterAFailedKeyedBlock(String kind, String block) {
+    return new Overlap(
+        "S19: a write after a failed keyed " + kind,
+        script -> {
+          script.run(ASSETS);
+          try (Closeable _ = script.rig.hold("plan")) {
+            failUnderKey(script, block);
+            script.run(LATER_WRITE);
+          }
+          expectTheLaterWrite(script);
+        });
+  }
+
+  /** Otherwise a block that takes longer than one try could never commit. */
+  private static void awaitedByARepeat(Script script) throws IOException {
+    script.run(ASSETS, FIRST_ASSET);
+    CompletableFuture<Answer> repeat;
+    try (Closeable _ = script.rig.hold("plan")) {
+      failUnderKey(script, EMPTYING);
+      repeat = script.rig.startUnderKey(1, EMPTYING, KEY);
+      script.rig.sleep(Duration.ofSeconds(1));
+    }
+    expectOneEmptying(script, repeat);
+    script.expect(
+        script.rows(
+            "SELECT count(*) FROM system.procedures WHERE database = '%s' AND state = 'rolled_back'"
+                .formatted(script.rig.database())),
+        "[[0]]");
+  }
+
+  private static void repeatedLate(Script script) throws IOException {
+    script.run(ASSETS, FIRST_ASSET);
+    try (Closeable _ = script.rig.hold("plan")) {
+      failUnderKey(script, EMPTYING);
+    }
+    awaitTheBlock(script);
+    expectOneEmptying(script, script.rig.startUnderKey(1, EMPTYING, KEY));
+  }
+
+  private static void failUnderKey(Script script, String block) throws IOException {
+    script.await(script.awaitStep("plan", script.rig.startUnderKey(0, block, KEY)));
+  }
+
+  private static void expectOneEmptying(Script script, CompletableFuture<Answer> repeat)
+      throws IOException {
+    script.expect(Script.decided(script.await(repeat)).state(), Answer.OK);
+    script.expect(script.rows(NUMBERS), "[]");
+    script.run(LATER_WRITE);
+    Answer again = script.await(script.rig.startUnderKey(0, EMPTYING, KEY));
+    script.expect(Script.decided(again).state(), Answer.OK);
+    script.expect(script.rows(NUMBERS), "[[500]]");
+  }
+
+  /** This change waits for the block's locks. */
+  private static void awaitTheBlock(Script script) throws IOException {
     script.run("ALTER TABLE assets ADD note TEXT");
+  }
+
+  private static void expectTheLaterWrite(Script script) throws IOException {
+    awaitTheBlock(script);
     script.expect(script.rows(NUMBERS), "[[500]]");
   }
 }

@@ -40,6 +40,9 @@ public interface Rig {
   /** The same under a session's {@code statement_timeout}, unless that is zero. */
   CompletableFuture<Answer> start(int gateway, String statements, Duration timeout);
 
+  /** Sends statements once, as one HTTP request under an idempotency key. */
+  CompletableFuture<Answer> startUnderKey(int gateway, String statements, String key);
+
   Connection connect(int gateway) throws IOException;
 
   void sleep(Duration time) throws IOException;

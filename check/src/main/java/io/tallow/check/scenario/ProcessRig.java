@@ -5,7 +5,9 @@ import io.tallow.check.faults.Node;
 import io.tallow.check.faults.Node.Role;
 import io.tallow.check.overlaps.Rig;
 import io.tallow.check.promises.load.Admin;
+import io.tallow.check.promises.load.Gateways;
 import io.tallow.client.Pause;
+import io.tallow.client.Reply;
 import io.tallow.client.Rows;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,6 +20,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A {@link Rig} of real processes, whose clients speak the PostgreSQL protocol. */
 final class ProcessRig implements Rig, Closeable {
+  private static final String CONNECTION_FAILURE = "08006";
+
   private final Run run;
 
   /** By gateway. Opening a connection for each statement would miss the narrow races. */
@@ -54,6 +58,24 @@ final class ProcessRig implements Rig, Closeable {
             () -> send(gateway, statements, timeout), Thread::startVirtualThread);
     sent.add(answer);
     return answer;
+  }
+
+  @Override
+  public CompletableFuture<Answer> startUnderKey(int gateway, String statements, String key) {
+    Gateways.Attempt attempt =
+        client -> client.withHeader("Idempotency-Key", key).sql(database(), statements);
+    var answer =
+        CompletableFuture.supplyAsync(
+            () -> answerOf(run.gateways().once(gateway, attempt)), Thread::startVirtualThread);
+    sent.add(answer);
+    return answer;
+  }
+
+  private static Answer answerOf(Gateways.Exchange exchange) {
+    Reply reply = exchange.reply();
+    String state =
+        reply == null ? CONNECTION_FAILURE : reply.succeeded() ? Answer.OK : reply.code();
+    return new Answer(state, exchange.call().error(), List.of());
   }
 
   private Answer send(int gateway, String statements, Duration timeout) {

@@ -1,8 +1,11 @@
 package io.tallow.coordinator.leader;
 
+import static java.util.function.Predicate.not;
+
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.CorrectRows;
 import io.tallow.coordinator.procedures.HandOverSite;
+import io.tallow.coordinator.procedures.Senders;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.StatementTry;
@@ -54,11 +57,12 @@ record CorrectionRequests(Workspace workspace, LockManager locks) {
   /** The outcome of a try that ran as a block, in pieces or as a plain write, if there was one. */
   private @Nullable CompletableFuture<CoordinatorRequest.Corrected> byAnotherPath(
       ProcedureKey key) {
-    Long block = key.schemaChange();
+    Long block = key.clientsSchemaChange();
     if (block != null && !key.isInherited(block)) {
       return Completion.await(workspace, block, LONGEST_WAIT)
           .thenApply(result ->
               result
+                  .filter(not(Senders::wasNotAwaited))
                   .map(CorrectionRequests::ofBlock)
                   .orElse(new CoordinatorRequest.Corrected(true, false, 0)));
     }

@@ -1,6 +1,9 @@
 package io.tallow.coordinator.leader;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallow.coordinator.procedures.CatalogLimits;
+import io.tallow.coordinator.procedures.Senders;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.SpentKeys;
 import io.tallow.model.ErrorCode;
@@ -35,6 +38,18 @@ record ProcedureKey(Workspace workspace, String database, long databaseId, Strin
     return workspace.ledger().idOf(ofSchemaChange());
   }
 
+  /** The latest schema change under a client's key, unless it is void. */
+  @Nullable Long clientsSchemaChange() {
+    return hasVoidBlock() ? null : schemaChange();
+  }
+
+  /** A void block came to its commit between two tries. The next try starts it afresh. */
+  private boolean hasVoidBlock() {
+    Long id = schemaChange();
+    Result result = id == null ? null : workspace.ledger().result(id);
+    return result != null && Senders.wasNotAwaited(result);
+  }
+
   /** The latest correction under the key, unless it is void. */
   @Nullable Long correction() {
     return hasVoidCorrection() ? null : workspace.ledger().idOf(ofCorrection());
@@ -60,11 +75,18 @@ record ProcedureKey(Workspace workspace, String database, long databaseId, Strin
     return databaseId == Token.ALL_DATABASES;
   }
 
-  /** A void correction has spent the key too, but its statement may start again by either path. */
+  /** A void procedure has spent the key too, but its statement may start again by either path. */
   void requireUnspent() {
-    if (!hasVoidCorrection()) {
+    if (!isVoid()) {
       workspace.state().spentKeys().requireUnused(asSpent());
     }
+  }
+
+  /** The statement may have run by both paths, and only its later procedure counts. */
+  private boolean isVoid() {
+    long block = requireNonNullElse(schemaChange(), 0L);
+    long correction = requireNonNullElse(workspace.ledger().idOf(ofCorrection()), 0L);
+    return block > correction ? hasVoidBlock() : hasVoidCorrection();
   }
 
   /** Has every repeat refused that no longer finds the procedure's result (S18). */

@@ -1,9 +1,11 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.procedures.BlockTries;
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.EnsureTable;
 import io.tallow.coordinator.procedures.HandOverSite;
 import io.tallow.coordinator.procedures.SchemaChanges;
+import io.tallow.coordinator.procedures.Senders;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
@@ -58,20 +60,42 @@ final class SchemaRequests {
     var key =
         new ProcedureKey(
             workspace, change.database(), request.databaseId(), request.idempotencyKey());
-    Long known = key.schemaChange();
-    if (known == null) {
-      return outcome(submitInTurn(request, key));
+    boolean isClientsKey = isClientsKey(request);
+    Long known = isClientsKey ? key.clientsSchemaChange() : key.schemaChange();
+    boolean isNew = known == null || startsAfresh(change, key, known);
+    long id = known == null || isNew ? submitInTurn(request, key) : known;
+    if (isClientsKey && change instanceof SchemaChange.Block block && block.sender() != null) {
+      noteTry(id, block.sender(), isNew);
     }
-    if (isWithinDatabase(change) && key.isInherited(known)) {
-      // A repeat must harm nothing in the new database, and confirm no rows that it lacks.
-      if (!key.outlivesDrops() || onlyCreates(change)) {
-        return outcome(submitInTurn(request, key));
-      }
-      if (change instanceof SchemaChange.Block) {
-        throw Tenancies.repeatAfterDrop();
-      }
+    return outcome(id, isClientsKey);
+  }
+
+  private static boolean isClientsKey(CoordinatorRequest.ChangeSchema request) {
+    return request.isClientsKey() || request.hintedClientsKey();
+  }
+
+  /** A repeat must harm nothing in a new database, and confirm no rows that it lacks. */
+  private static boolean startsAfresh(SchemaChange change, ProcedureKey key, long known) {
+    if (!isWithinDatabase(change) || !key.isInherited(known)) {
+      return false;
     }
-    return outcome(known);
+    if (!key.outlivesDrops() || onlyCreates(change)) {
+      return true;
+    }
+    if (change instanceof SchemaChange.Block) {
+      throw Tenancies.repeatAfterDrop();
+    }
+    return false;
+  }
+
+  private void noteTry(long id, SchemaChange.Block.Sender sender, boolean isFirst) {
+    BlockTries tries = workspace.context().blockTries();
+    if (isFirst) {
+      tries.begin(id, sender);
+      executor.whenFinished(id, _ -> tries.end(id));
+    } else {
+      tries.repeat(id, sender);
+    }
   }
 
   /** A change that is late may harm rows that were written since its client gave up (S18). */
@@ -88,7 +112,7 @@ final class SchemaRequests {
     }
     long id = submit(change, key.ofSchemaChange(), request.author());
     tickets.note(ticket, locks);
-    if (!change.onlyAdds() && (request.isClientsKey() || request.hintedClientsKey())) {
+    if (!change.onlyAdds() && isClientsKey(request)) {
       key.spend();
     }
     return id;
@@ -130,7 +154,7 @@ final class SchemaRequests {
       ensuring.put(need, id);
       executor.whenFinished(id, _ -> ensuring.remove(need));
     }
-    return outcome(id);
+    return outcome(id, false);
   }
 
   private long submit(SchemaChange change, @Nullable String key, @Nullable Author author) {
@@ -168,11 +192,17 @@ final class SchemaRequests {
             && block.changes().stream().allMatch(SchemaRequests::frees));
   }
 
-  private CompletableFuture<CoordinatorRequest.Changed> outcome(long id) {
+  private CompletableFuture<CoordinatorRequest.Changed> outcome(long id, boolean isClientsKey) {
     return Completion.await(workspace, id, LONGEST_WAIT)
         .thenApply(result -> {
           if (result.isEmpty()) {
             throw unfinished(id);
+          }
+          if (isClientsKey && Senders.wasNotAwaited(result.get())) {
+            // On this code the gateway sends it again, if its client still waits.
+            throw new TallowException(
+                ErrorCode.OVERTAKEN,
+                "the transaction was rolled back between two tries; send it again");
           }
           requireSuccess(result.get());
           return changed(id);

@@ -58,6 +58,7 @@ public final class Context {
   private final CheckpointCopies checkpoints;
   private final RestoreReads restores = new RestoreReads(this);
   private final RecentDrafts drafts = new RecentDrafts();
+  private final BlockTries blockTries = new BlockTries();
   private final FailureDomains domains;
   private final Strays strays;
   private final AbsentHosts absentHosts;
@@ -248,6 +249,10 @@ public final class Context {
 
   FolderCalls folders() {
     return folders;
+  }
+
+  public BlockTries blockTries() {
+    return blockTries;
   }
 
   RecentDrafts drafts() {

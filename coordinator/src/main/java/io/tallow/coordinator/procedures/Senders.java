@@ -4,7 +4,9 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
+import io.tallow.procedure.Failure;
 import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Result;
 import io.tallow.wire.Address;
 import io.tallow.wire.CorrectionOrder;
 import io.tallow.wire.GatewayRequest;
@@ -14,17 +16,20 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** Asks the gateway of a correction or a block whether its client still waits (S19, S20). */
-final class Senders {
+public final class Senders {
+  private static final String NOT_AWAITED =
+      "its client no longer waited, or its gateway did not answer";
   private static final Duration LIMIT = Duration.ofSeconds(1);
 
   private Senders() {}
 
   static Outcome<Task, Change> ifAwaited(
       Context context, SchemaChange.Block block, Supplier<Outcome<Task, Change>> then) {
-    SchemaChange.Block.Sender from = block.sender();
-    if (from == null) {
+    SchemaChange.Block.Sender first = block.sender();
+    if (first == null) {
       return then.get();
     }
+    SchemaChange.Block.Sender from = context.blockTries().latestOf(first);
     var sender =
         new CorrectionOrder.Sender(new Address(from.host(), from.port()), from.statement());
     return ifAwaited(context, sender, true, then);
@@ -77,8 +82,12 @@ final class Senders {
   }
 
   private static TallowException notAwaited() {
-    return new TallowException(
-        ErrorCode.SERIALIZATION_FAILURE,
-        "its client no longer waited, or its gateway did not answer");
+    return new TallowException(ErrorCode.SERIALIZATION_FAILURE, NOT_AWAITED);
+  }
+
+  /** Whether a procedure left no trace only because no client was found waiting. */
+  public static boolean wasNotAwaited(Result result) {
+    return new Failure(ErrorCode.SERIALIZATION_FAILURE.name(), NOT_AWAITED)
+        .equals(result.failure());
   }
 }

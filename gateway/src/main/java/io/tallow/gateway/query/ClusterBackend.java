@@ -1,6 +1,5 @@
 package io.tallow.gateway.query;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -292,12 +291,6 @@ final class ClusterBackend implements Backend {
     return rows.writeTo(shared.writer, job, databaseOf(table).name(), router.loop());
   }
 
-  private Database databaseOf(TableSchema table) {
-    return catalog()
-        .database(requireNonNull(catalog().databaseNames().get(table.databaseId())))
-        .database();
-  }
-
   @Override
   public CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey) {
 
@@ -322,8 +315,7 @@ final class ClusterBackend implements Backend {
             job.failOnStop(
                 delivery.run(
                     sent, idempotencyKey, principal.token().databaseId(), author(), ticket));
-    // Under a key, a block goes on between its client's tries.
-    return idempotencyKey == null && change instanceof SchemaChange.Block block
+    return change instanceof SchemaChange.Block block
         ? router.corrections().whileAwaited(job, block, send)
         : send.apply(change);
   }

@@ -1,5 +1,7 @@
 # A string that may be cut
 
+**Partly superseded:** [only the lines in doubt are refused now](bugs/one-message-cost-the-rest-of-its-batch.md).
+
 A string of line protocol may hold line breaks. So when a line is cut off inside a string, the next quote in the body seems to close it, and the lines between become text:
 
 ```

@@ -58,10 +58,14 @@ final class LineImport {
     while (start < body.length() - kept) {
       int end = ends.find(start);
       if (end == LineEnds.UNKNOWN) {
-        sender.flush();
-        throw new TransferException(
-            "line %d: %s; the import stopped before this line, so mend or remove it"
-                .formatted(entryLine, LineEnds.WHY_UNKNOWN));
+        end = ends.endOfDoubt(start);
+        if (kept > 0 && end >= body.length() - 1) {
+          // What follows the window may be text or lines.
+          sender.flush();
+          throw new TransferException(
+              "line %d: %s; the import stopped before this line, so mend or remove it"
+                  .formatted(entryLine, LineEnds.WHY_UNKNOWN));
+        }
       }
       String text = new String(bytes, start, end - start, UTF_8);
       // The server refuses the start of a line that outgrows the window, and the rest is no line.

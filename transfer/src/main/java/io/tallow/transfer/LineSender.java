@@ -41,8 +41,9 @@ final class LineSender {
   /** Adds one entry with its line end. It spans several lines if a string in it does. */
   void add(String entry, long fileLine) throws IOException {
     part.append(entry);
+    long line = fileLine;
     for (int at = 0; (at = entry.indexOf('\n', at) + 1) > 0; ) {
-      fileLines.add(fileLine);
+      fileLines.add(line++);
     }
     if (part.length() >= PART_SIZE) {
       send();

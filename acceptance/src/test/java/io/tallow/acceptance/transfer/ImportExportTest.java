@@ -403,13 +403,16 @@ class ImportExportTest {
   }
 
   @Test
-  void aStringThatMayEndInAnotherLineStopsAnImportOfLines() throws IOException {
+  void anImportOfLinesRefusesOnlyThoseThatMayBePartOfAString() throws IOException {
     Path file =
-        file("doubt.lp", "doubt x=1 1\ndoubt s=\"open\ndoubt x=2 2\nother s=\"\n#4 is hot\"\n");
-    assertThatThrownBy(() -> tallow("import", file)).hasMessageContainingAll("line 2:", "cut off");
+        file(
+            "doubt.lp",
+            "doubt x=1 1\ndoubt s=\"open\ndoubt x=2 2\nother s=\"\n#4 is hot\"\ndoubt x=3 3\ndoubt x= 4\n");
+    assertThatThrownBy(() -> tallow("import", file))
+        .hasMessageContainingAll("line 2:", "cut off", "line 5:", "line 7:");
     assertThat(client.execute("d", "SELECT * FROM doubt").columnNames())
         .containsExactly("time", "x");
-    assertThat(client.execute("d", "SELECT count(*) FROM doubt").integer(0, 0)).isEqualTo(1);
+    assertThat(client.execute("d", "SELECT sum(x)::bigint FROM doubt").integer(0, 0)).isEqualTo(4);
   }
 
   @Test

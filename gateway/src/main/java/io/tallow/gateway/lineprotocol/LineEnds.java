@@ -4,8 +4,8 @@ package io.tallow.gateway.lineprotocol;
 public final class LineEnds {
   /**
    * In place of a line's end, if it has a string of several lines whose last quote follows {@code
-   * name=}. That quote may as well open a later line's string, after this one was cut off. Nothing
-   * then tells text from lines in the rest of the body.
+   * name=}. That quote may as well open a later line's string, after this one was cut off. {@link
+   * #endOfDoubt} finds how far that doubt reaches.
    */
   public static final int UNKNOWN = -2;
 
@@ -26,12 +26,22 @@ public final class LineEnds {
    * the body's length or {@link #UNKNOWN}.
    */
   public int find(int start) {
+    int first = skipSpaces(start);
+    return body.bytes()[first] == '#'
+        ? text.nextLineBreak(first, body.length())
+        : text.endOfLine(first, true);
+  }
+
+  /** For a line whose end is {@link #UNKNOWN}, finds the end of all that the parser refuses. */
+  public int endOfDoubt(int start) {
+    return new Readings(body, text, true).endOfDoubt(start);
+  }
+
+  private int skipSpaces(int start) {
     int first = start;
     while (body.bytes()[first] == ' ') {
       first++;
     }
-    return body.bytes()[first] == '#'
-        ? text.nextLineBreak(first, body.length())
-        : text.endOfLine(first, true);
+    return first;
   }
 }

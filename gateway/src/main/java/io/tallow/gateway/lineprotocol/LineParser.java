@@ -90,7 +90,7 @@ public final class LineParser {
       } catch (BadLine bad) {
         int end = text.endOfLine(start, false);
         if (end == LineEnds.UNKNOWN) {
-          refuseRest(start);
+          refuseLinesInDoubt(start);
           return;
         }
         int first = lineNumberOf(start);
@@ -103,14 +103,16 @@ public final class LineParser {
   }
 
   /** Each line is refused by itself, so that the reply and the metrics count them all. */
-  private void refuseRest(int start) {
+  private void refuseLinesInDoubt(int start) {
+    int end = new Readings(body, text, false).endOfDoubt(start);
     int first = lineNumberOf(start);
-    sink.refuse(first, LineEnds.WHY_UNKNOWN + "; no later line is stored, so send them without it");
-    String cause = "it follows line " + first;
-    for (int line = first + 1, last = lineNumberOf(body.length() - 1); line <= last; line++) {
+    int last = lineNumberOf(Math.min(end, body.length() - 1));
+    sink.refuse(first, LineEnds.WHY_UNKNOWN);
+    String cause = "it may be part of a string, after line " + first;
+    for (int line = first + 1; line <= last; line++) {
       sink.refuse(line, cause);
     }
-    position = body.length();
+    position = end + 1;
   }
 
   private void readLine(int start) {

@@ -134,7 +134,7 @@ final class TextScanner {
   }
 
   /** Finds the next unescaped quote, if a value could end with it, or gives -1. */
-  private int nextQuote(int start) {
+  int nextQuote(int start) {
     for (int position = start; position < length; position++) {
       if (bytes[position] == '"') {
         return endsValue(bytes[position + 1]) ? position : -1;
@@ -156,7 +156,20 @@ final class TextScanner {
    * LineEnds#UNKNOWN}.
    */
   int endOfLine(int start, boolean stopAtReturn) {
-    boolean inFields = false;
+    int position = nextStringOrEnd(start, false, stopAtReturn);
+    while (bytes[position] == '"') {
+      int quote = closingQuote(position + 1);
+      if (quote == LineEnds.UNKNOWN) {
+        return quote;
+      }
+      position = nextStringOrEnd(Math.max(position, quote) + 1, true, stopAtReturn);
+    }
+    return position;
+  }
+
+  /** Finds the next quote that opens a field's string, or else the next line break. */
+  int nextStringOrEnd(int start, boolean startsInFields, boolean stopAtReturn) {
+    boolean inFields = startsInFields;
     int position = start;
     for (; bytes[position] != '\n' && !(stopAtReturn && bytes[position] == '\r'); position++) {
       if (position > start && bytes[position - 1] == '\\') {
@@ -164,11 +177,7 @@ final class TextScanner {
       }
       inFields |= bytes[position] == ' ';
       if (inFields && bytes[position] == '=' && bytes[position + 1] == '"') {
-        int quote = closingQuote(position + 2);
-        if (quote == LineEnds.UNKNOWN) {
-          return quote;
-        }
-        position = Math.max(position, quote);
+        return position + 1;
       }
     }
     return position;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -171,13 +172,33 @@ class LineParserTest {
       })
   void nothingIsStoredFromAStringThatEndsWhereAnotherCouldBegin(String later) {
     for (String cut : List.of("m,k=x s=\"cut off\n", "m v=bad,s=\"cut off\n")) {
-      String rest = "m v=1 5\n" + later + "\nm s=\"last\" 9\n";
-      Parsed parsed = Parsed.of("m v=0 1\n" + cut + rest);
+      String inDoubt = cut + "m v=1 5\n" + later + "\n";
+      String last = "m s=\"last\" 9\n";
+      Parsed parsed = Parsed.of("m v=0 1\n" + inDoubt + last);
 
-      assertThat(parsed.points()).isEqualTo(Parsed.of("m v=0 1").points());
-      assertThat(parsed.refusals()).hasSize(1 + (int) rest.lines().count());
+      assertThat(parsed.points()).isEqualTo(Parsed.of("m v=0 1\n" + last).points());
+      assertThat(parsed.refusals()).hasSize((int) inDoubt.lines().count());
       assertThat(parsed.refusals().getFirst()).startsWith("2: ").contains("cut off", "INSERT");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"m v=1 1", "m s=\"a\" 1", "m s=\"a\nb\" 1", "# 5\" pipe in use"})
+  void aMessageThatEndsLikeAFieldsNameCostsOnlyItsOwnLines(String next) {
+    String rest = next + "\nm v=2 2\nm s=\"last\" 9";
+    Parsed parsed = Parsed.of("log text=\"login failed\nreason=timeout user=\" 7\n" + rest);
+
+    assertThat(parsed.points()).isEqualTo(Parsed.of(rest).points());
+    assertThat(parsed.refusals()).hasSize(2);
+  }
+
+  @Test
+  @Timeout(30)
+  void manyStringsInDoubtTakeLinearTime() {
+    Parsed parsed =
+        Parsed.of("m a=\",b=\"\n".repeat(50_000) + "m s=\"\n".repeat(50_000) + "m v=1 1");
+
+    assertThat(parsed.points()).endsWith(Parsed.of("m v=1 1").points().getFirst());
   }
 
   @Test
@@ -194,12 +215,14 @@ class LineParserTest {
                     texts.get(random.nextInt(texts.size())),
                     random.nextBoolean() ? " 5" : ""));
       }
+      rest.append("m v=1 1\n");
       Parsed parsed = Parsed.of("m s=\"cut off\n" + rest);
 
       assertThat(parsed.refusals()).as(rest.toString()).isNotEmpty();
-      assertThat(parsed.points())
+      assertThat(parsed.points()).as(rest.toString()).isNotEmpty();
+      assertThat(Parsed.of(rest.toString()).points())
           .as(rest.toString())
-          .isIn(List.of(), Parsed.of(rest.toString()).points());
+          .endsWith(parsed.points().toArray(Point[]::new));
     }
   }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -312,6 +313,59 @@ class NanosecondsTest {
     assertFinds("true", 1L, 3L);
     run("DELETE FROM fixes WHERE time NOT IN (SELECT time FROM t)");
     assertThat(column("SELECT v FROM fixes")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id bigint PRIMARY KEY, 100, 900", "id bigint, 100, 900", "id bigint, 000, 001"})
+  void aCorrectionNeverTakesOneEventForAnother(String id, String first, String second)
+      throws SQLException {
+    run("CREATE TABLE log (%s, at timestamptz, what text)".formatted(id));
+    run(
+        """
+        INSERT INTO log VALUES (1, '2026-01-05 10:00:00.000000%sZ', 'trip'),
+          (2, '2026-01-05 10:00:00.000000%sZ', 'open'), (3, '2026-01-05 10:00:01.000000007Z', 'close'),
+          (4, '2026-01-05 10:00:01.000000007Z', 'close')\
+        """
+            .formatted(first, second));
+    run("CREATE TABLE assets (name text PRIMARY KEY, seen timestamptz, state text)");
+    run("INSERT INTO assets VALUES ('a', '2026-01-05 10:00:00Z', 'unknown')");
+    String deduplicate = "DELETE FROM log a USING log b WHERE a.at = b.at AND a.id > b.id";
+    for (String sql :
+        List.of(
+            deduplicate,
+            "DELETE FROM log a WHERE EXISTS (SELECT FROM log b WHERE b.at = a.at AND b.id < a.id)",
+            "DELETE FROM log WHERE id IN (SELECT id FROM (SELECT id, at = lag(at) OVER (ORDER BY id) AS same FROM log) x WHERE same)",
+            "DELETE FROM log WHERE at = '2026-01-05 10:00:00Z'",
+            "UPDATE assets SET state = what FROM log WHERE at = seen",
+            "UPDATE assets SET state = what FROM log WHERE at = (SELECT max(at) FROM log WHERE id < 3)")) {
+      assertThatThrownBy(() -> run(sql), "%s", sql).hasMessageContaining("names several rows");
+    }
+    assertThat(Jdbc.query(connection, "SELECT (SELECT count(*) FROM log), state FROM assets"))
+        .hasToString("[[4, unknown]]");
+
+    run("DELETE FROM log WHERE id = 1");
+    run(deduplicate);
+    run("UPDATE assets SET state = what FROM log WHERE at = seen");
+    run("DELETE FROM log WHERE at = '2026-01-05 10:00:01Z'");
+    assertThat(Jdbc.query(connection, "SELECT id, state FROM log, assets"))
+        .hasToString("[[2, open]]");
+  }
+
+  @Test
+  void aCorrectionMatchesTwoTablesWithNanosecondsOnlyExactly() throws SQLException {
+    run("CREATE TABLE bad (time timestamptz, k text, PRIMARY KEY (k, time))");
+    run("INSERT INTO bad VALUES ('2026-01-05 10:00:00.123456388Z', 'a')");
+    String delete = "DELETE FROM t USING bad WHERE (bad.k, bad.time) = (t.k, t.time)";
+    assertThatThrownBy(() -> run(delete)).hasMessageContaining("names several rows");
+    run(
+        "UPDATE t SET v = (SELECT 10 * max(v) FROM t b WHERE b.time <= t.time) WHERE time = "
+            + READ);
+    assertFinds("true", 1L, 20L, 3L);
+
+    run("TRUNCATE bad");
+    run("INSERT INTO bad VALUES (" + READ + ", 'a')");
+    run(delete);
+    assertFinds("true", 1L, 3L);
   }
 
   @Test

@@ -63,12 +63,16 @@ public record BoundUpdate(
   }
 
   /**
-   * The statement as it would be if times were matched to the nanosecond. Its subqueries are left
-   * to run with its rows, which few statements need.
+   * The statement as it would be if more times were matched to the nanosecond. Its subqueries are
+   * left to run with its rows, which few statements need.
    */
-  public static BoundUpdate bindExact(
-      Context context, Tables tables, ColumnIds ids, Modification.Update update) {
-    return bind(context.matchingExactly(), tables, ids, update, false);
+  public static BoundUpdate bindStricter(
+      Context context,
+      Tables tables,
+      ColumnIds ids,
+      Modification.Update update,
+      TimeMatching matching) {
+    return bind(context.matching(matching), tables, ids, update, false);
   }
 
   /** With {@code readsHiddenRows}, its subqueries and joins also read the restorable rows. */
@@ -123,7 +127,8 @@ public record BoundUpdate(
             : found.node();
     Projection whole =
         new OrderedLimits(new Projection(rows, Expressions.concat(values, returned))).added();
-    Projection plain = context.matchesExactly() ? whole : subqueries.putInto(whole);
+    Projection plain =
+        context.matching() == TimeMatching.MICROSECONDS ? subqueries.putInto(whole) : whole;
     List<Expression> all = plain.outputs();
     var expiring = new ExpiringSubqueries(found.node(), source);
     boolean byAbsence = expiring.mayChooseByAbsence();
@@ -244,9 +249,21 @@ public record BoundUpdate(
 
   /** The columns of the table's key, with the types that they were declared with. */
   public List<Expression> shownKey() {
-    return table.key().stream()
-        .map(column -> DeclaredValues.shown(table, column, source::column))
-        .toList();
+    return table.key().stream().map(this::shown).toList();
+  }
+
+  public Expression shown(Column column) {
+    return DeclaredValues.shown(table, column, source::column);
+  }
+
+  /** The values that tell the table's rows apart, also if it has no key. */
+  public List<Expression> identity() {
+    return table.rowKey().stream().map(this::shown).toList();
+  }
+
+  /** The identity of each row that it changes, with the new values. */
+  public Projection changes() {
+    return new Projection(rows, Expressions.concat(identity(), values));
   }
 
   /** A column as it is stored, which may be one that users do not see. */

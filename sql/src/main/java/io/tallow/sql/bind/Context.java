@@ -46,7 +46,7 @@ public final class Context {
   private int draws;
   private @Nullable SplittableRandom seeds;
   private boolean settling;
-  private boolean matchesExactly;
+  private TimeMatching matching = TimeMatching.MICROSECONDS;
   private @Nullable Conditions conditions;
   private final List<Lookup> lookups = new ArrayList<>(0);
   private final List<Expression> identifiers = new ArrayList<>(0);
@@ -94,15 +94,15 @@ public final class Context {
     return bound;
   }
 
-  /** Like {@link #again}, but only constant bounds of a range go by the microsecond. */
-  Context matchingExactly() {
-    Context exact = again();
-    exact.matchesExactly = true;
-    return exact;
+  /** Like {@link #again}, but fewer times match by the microsecond. */
+  Context matching(TimeMatching stricter) {
+    Context other = again();
+    other.matching = stricter;
+    return other;
   }
 
-  boolean matchesExactly() {
-    return matchesExactly;
+  TimeMatching matching() {
+    return matching;
   }
 
   public Description description(List<ResultColumn> columns) {

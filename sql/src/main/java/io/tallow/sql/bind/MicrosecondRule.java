@@ -45,11 +45,21 @@ record MicrosecondRule(Context context, ColumnIds ids) {
 
   /** Whether this value is matched by its microsecond. The statement notes that. */
   private boolean widens(Expression value) {
-    if (!covers(value) || context.matchesExactly()) {
-      return false;
+    return widens(value, false);
+  }
+
+  private boolean widens(Expression value, boolean againstConstant) {
+    boolean isWidened =
+        covers(value)
+            && switch (context.matching()) {
+              case MICROSECONDS -> true;
+              case CONSTANTS -> againstConstant;
+              case EXACT -> false;
+            };
+    if (isWidened) {
+      ids.noteMatchedMicroseconds(againstConstant);
     }
-    ids.noteMatchedMicroseconds();
-    return true;
+    return isWidened;
   }
 
   Expression compare(String symbol, Expression left, Expression right) {
@@ -93,7 +103,7 @@ record MicrosecondRule(Context context, ColumnIds ids) {
     if (right instanceof Constant && !cut.isEquality() && cut.operation() != Operation.NOT_EQUAL) {
       return cut.solved().toExpression();
     }
-    if (cut.toExpression().equals(exact) || !widens(left)) {
+    if (cut.toExpression().equals(exact) || !widens(left, right instanceof Constant)) {
       return exact;
     }
     return right instanceof Constant && cut.isEquality() && Microseconds.isCut(cut.left())
@@ -106,7 +116,8 @@ record MicrosecondRule(Context context, ColumnIds ids) {
 
   private Expression inList(Expression value, List<Expression> constants) {
     boolean anyWhole = constants.stream().anyMatch(each -> !isFiner(each));
-    Expression matched = anyWhole && !Microseconds.isWhole(value) ? searched(value) : value;
+    Expression matched =
+        anyWhole && !Microseconds.isWhole(value) && widens(value, true) ? cut(value) : value;
     Map<Expression, List<Constant>> lists = new LinkedHashMap<>();
     for (Expression each : constants) {
       lists

@@ -21,6 +21,7 @@ import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.bind.BoundUpdate;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.RowKey;
+import io.tallow.sql.bind.TimeMatching;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Expressions;
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ofHiddenRows that second binding, whose subqueries see hidden rows, or null
  * @param exact the binding that {@link AmbiguousTimes} compares it with, or null if it needs none
+ * @param exactButForConstants the same for {@link JoinedNanoseconds}
  * @param sparesHiddenRows whether it changes only the visible rows
  */
 record Updates(
@@ -62,6 +64,7 @@ record Updates(
     BoundUpdate bound,
     @Nullable BoundUpdate ofHiddenRows,
     @Nullable BoundUpdate exact,
+    @Nullable BoundUpdate exactButForConstants,
     boolean sparesHiddenRows)
     implements Reading {
 
@@ -83,7 +86,12 @@ record Updates(
         update,
         bound,
         differs ? BoundUpdate.bind(context, tables, ids, update, true) : null,
-        ids.matchesMicroseconds() ? BoundUpdate.bindExact(context, tables, ids, update) : null,
+        ids.matchesMicroseconds()
+            ? BoundUpdate.bindStricter(context, tables, ids, update, TimeMatching.EXACT)
+            : null,
+        ids.joinsMicroseconds()
+            ? BoundUpdate.bindStricter(context, tables, ids, update, TimeMatching.CONSTANTS)
+            : null,
         false);
   }
 
@@ -109,7 +117,8 @@ record Updates(
   }
 
   Updates sparingHiddenRows() {
-    return new Updates(context, limits, tables, ids, update, bound, null, exact, true);
+    return new Updates(
+        context, limits, tables, ids, update, bound, null, exact, exactButForConstants, true);
   }
 
   private static boolean hidesRows(Session session, TableSchema table) {
@@ -124,9 +133,13 @@ record Updates(
   }
 
   CompletableFuture<Effect> effect() {
-    return exact == null
-        ? unambiguousEffect()
-        : new AmbiguousTimes(this, exact).refuse().thenCompose(_ -> unambiguousEffect());
+    if (exact == null) {
+      return unambiguousEffect();
+    }
+    var probes = new TimeProbes(this);
+    return new AmbiguousTimes(probes, exact, new JoinedNanoseconds(probes, exactButForConstants))
+        .refuse()
+        .thenCompose(_ -> unambiguousEffect());
   }
 
   private CompletableFuture<Effect> unambiguousEffect() {
@@ -295,6 +308,10 @@ record Updates(
 
   Plan planOf(Projection query) {
     return new Staging(limits, context.sendsNewSteps(), ids).start(query);
+  }
+
+  Projection filtered(Projection query) {
+    return new Staging(limits, context.sendsNewSteps(), ids).filtered(query);
   }
 
   @Nullable Correction asRule() {

@@ -22,6 +22,7 @@ public final class ColumnIds {
   private final Set<Long> exactEnds = new HashSet<>();
   private final Set<Column> sent = new HashSet<>();
   private boolean matchesMicroseconds;
+  private boolean joinsMicroseconds;
   private boolean widensTimes;
   private int next;
 
@@ -108,8 +109,14 @@ public final class ColumnIds {
   }
 
   /** Notes that the statement cuts times to microseconds, other than for a constant bound. */
-  public void noteMatchedMicroseconds() {
+  public void noteMatchedMicroseconds(boolean againstConstant) {
     matchesMicroseconds = true;
+    joinsMicroseconds |= !againstConstant;
+  }
+
+  /** Whether it so matches two times of which neither is a constant. */
+  public boolean joinsMicroseconds() {
+    return joinsMicroseconds;
   }
 
   public boolean matchesMicroseconds() {

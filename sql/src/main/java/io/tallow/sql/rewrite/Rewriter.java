@@ -20,9 +20,7 @@ record Rewriter(ColumnIds ids, boolean sendsNewSteps) {
   }
 
   Projection rewrite(Projection query) {
-    Projection result =
-        apply(Inlining.apply(NeedlessSorts.apply(query)), new Decorrelation(ids)::apply);
-    result = apply(result, NestedBuckets::apply);
+    Projection result = apply(decorrelated(query), NestedBuckets::apply);
     result = apply(settle(result), new KnownRows(ids)::apply);
     result = settle(result);
     result = result.over(JoinOrder.apply(result.input()));
@@ -30,6 +28,14 @@ record Rewriter(ColumnIds ids, boolean sendsNewSteps) {
     result = settle(apply(result, Narrowing::apply));
     result = Pruning.apply(apply(result, Narrowing::cutAsOf));
     return Pruning.apply(settle(apply(result, this::groupOnStorage)));
+  }
+
+  Projection filtered(Projection query) {
+    return Pruning.apply(settle(decorrelated(query)));
+  }
+
+  private Projection decorrelated(Projection query) {
+    return apply(Inlining.apply(NeedlessSorts.apply(query)), new Decorrelation(ids)::apply);
   }
 
   private Node groupOnStorage(Node node) {

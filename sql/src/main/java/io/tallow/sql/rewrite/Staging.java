@@ -73,6 +73,12 @@ public final class Staging {
     return Inlining.apply(query.over(Weighings.withOwnInputs(query.input(), ids)));
   }
 
+  /** The query with each condition as near to its table as it can go, and no unused value. */
+  public Projection filtered(Projection bound) {
+    return rewriter.filtered(
+        Nodes.any(bound.input(), Weighings::isNeededAt) ? weighed(bound) : bound);
+  }
+
   /** The first half of planning a query that needs no stages. */
   public Projection rewrite(Projection query) {
     return Rewriter.isSimple(query.input())

@@ -97,6 +97,7 @@ final class SimulatedCluster {
   boolean deputiesAlways = Boolean.getBoolean("tallow.deputies");
   LogQuorum logQuorum = LogQuorum.THREE_OF_FOUR;
   DiskSettings diskSettings = DiskSettings.SMALL;
+  long unflushedLimit = 64 << 20;
 
   /** Whether coordinators that start from now on find that their machines have rebooted. */
   boolean inNewPlaces;
@@ -524,7 +525,7 @@ final class SimulatedCluster {
                 new StorageConfig(
                     identity,
                     HEAP,
-                    64 << 20,
+                    unflushedLimit,
                     flushAge,
                     own == null ? flushBytes : 32 << 20,
                     2,

@@ -77,6 +77,11 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   LogPressure pressure = LogPressure.NONE;
   List<LogSpan> replay = List.of();
 
+  /** What a replay reads: one payload for each entry. */
+  final List<byte[]> earlierLog = new ArrayList<>();
+
+  long mostUnflushedBytes;
+
   final CoordinatorClient coordinator;
   final ColumnarEngine engine;
   private final StorageNode storage;
@@ -264,7 +269,13 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
 
   @Override
   public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
-    return CompletableFuture.completedFuture(new Page(List.of(), new long[0], null));
+    mostUnflushedBytes = Math.max(mostUnflushedBytes, engine.unflushedBytes());
+    long entry = span.firstEntry();
+    return CompletableFuture.completedFuture(
+        entry < earlierLog.size()
+            ? new Page(
+                List.of(earlierLog.get((int) entry)), new long[] {entry}, span.from(entry + 1))
+            : new Page(List.of(), new long[0], null));
   }
 
   @Override

@@ -44,6 +44,14 @@ public record StorageConfig(
     return unflushedLimit + unflushedLimit * REPLAYED_PARTS / UNFLUSHED_PARTS;
   }
 
+  /**
+   * Returns how many of one region's rows a replay holds before it flushes them. A node of this
+   * size leaves no longer a tail, so after its loss the region opens even if the disks are full.
+   */
+  public long mostReplayedAtOnce() {
+    return unflushedLimit + unflushedLimit / 4;
+  }
+
   /** Returns the room for rows that are yet to be passed on to heirs. */
   public long untoldLimit() {
     return unflushedLimit * UNTOLD_PARTS / UNFLUSHED_PARTS;

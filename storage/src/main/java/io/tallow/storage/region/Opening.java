@@ -1,12 +1,16 @@
 package io.tallow.storage.region;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.engine.RegionStore;
 import io.tallow.model.Backoff;
+import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,11 +26,13 @@ final class Opening {
 
   private final Services services;
   private final Region region;
+  private final Function<Region, PartFlushes> partFlushes;
   private final long started;
   private int failures;
   private boolean isTakeover;
 
-  Opening(Services services, Region region) {
+  Opening(Services services, Region region, Function<Region, PartFlushes> partFlushes) {
+    this.partFlushes = partFlushes;
     this.services = services;
     this.region = region;
     this.started = services.loop().nanoTime();
@@ -40,7 +46,7 @@ final class Opening {
       takeover.store().close();
     } else {
       isTakeover = true;
-      finish(region.spec(), Replay.rest(services, region.spec(), takeover));
+      rebuild(flushes -> Replay.rest(services, region.spec(), takeover, flushes));
     }
   }
 
@@ -48,29 +54,50 @@ final class Opening {
   private void attempt() {
     isTakeover = false;
     if (region.state() == RegionState.OPENING) {
-      finish(
-          region.spec(),
-          Replay.whole(services, region.spec(), region.folder(), region.recentBatches()));
+      rebuild(flushes ->
+          Replay.whole(services, region.spec(), region.folder(), region.recentBatches(), flushes));
     }
   }
 
-  private void finish(RegionSpec spec, CompletableFuture<RegionStore> rebuilt) {
-    rebuilt.whenComplete((store, failure) -> {
-      if (failure != null) {
-        retry(failure);
-      } else if (region.state() == RegionState.OPENING) {
-        serve(spec, store);
-      } else {
-        store.close();
-      }
-    });
+  private void rebuild(Function<PartFlushes, CompletableFuture<RegionStore>> replay) {
+    RegionSpec spec = region.spec();
+    PartFlushes flushes = partFlushes.apply(region);
+    replay
+        .apply(flushes)
+        .whenComplete((store, failure) -> {
+          if (failure != null) {
+            retry(failure);
+          } else if (region.state() != RegionState.OPENING) {
+            store.close();
+          } else if (flushes.hasBegun()) {
+            serveOnceCommitted(spec, store, flushes);
+          } else {
+            if (!spec.replay().isEmpty()) {
+              region.tail().inherit();
+            }
+            serve(spec, spec.manifest(), store);
+          }
+        });
   }
 
-  private void serve(RegionSpec spec, RegionStore store) {
-    if (!spec.replay().isEmpty()) {
-      region.tail().inherit();
-    }
-    region.folder().committed(spec.manifest());
+  private void serveOnceCommitted(RegionSpec spec, RegionStore store, PartFlushes flushes) {
+    completedFuture(store)
+        .thenCompose(flushes::commit)
+        .whenComplete((manifest, failure) -> {
+          if (failure == null && region.state() == RegionState.OPENING) {
+            serve(spec, manifest, store);
+            return;
+          }
+          store.close();
+          if (failure != null) {
+            retry(failure);
+          }
+        });
+  }
+
+  private void serve(RegionSpec spec, @Nullable ObjectName manifest, RegionStore store) {
+    region.folder().committed(manifest);
+
     region.recentBatches().opened(services.loop().nanoTime());
     region.opened(store);
     services.inheritances().countOpening(isTakeover);

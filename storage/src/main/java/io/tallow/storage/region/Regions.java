@@ -19,8 +19,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ public final class Regions {
   private final Map<Long, Region> held = new LinkedHashMap<>();
   private final Map<Long, Long> closedAtIndex = new HashMap<>();
   private Consumer<Region> listener = _ -> {};
+  private @Nullable Function<Region, PartFlushes> partFlushes;
   private LogPosition logEnd = LogPosition.START;
 
   public Regions(Services services) {
@@ -42,6 +45,11 @@ public final class Regions {
   /** Adds one who is told when a region has opened, has closed or has new orders. */
   public void tell(Consumer<Region> ofChanges) {
     listener = listener.andThen(ofChanges);
+  }
+
+  /** Call it before any region is ordered. */
+  public void flushLongReplaysWith(Function<Region, PartFlushes> flushes) {
+    partFlushes = flushes;
   }
 
   public Collection<Region> all() {
@@ -219,7 +227,7 @@ public final class Regions {
     }
     region.adopt(spec);
     region.settled().thenRun(() -> listener.accept(region));
-    new Opening(services, region).start(takeover);
+    new Opening(services, region, Objects.requireNonNull(partFlushes)).start(takeover);
   }
 
   private Stream<RegionStatus> status(long regionId) {

@@ -29,6 +29,7 @@ final class Replay {
   private final CompletableFuture<RegionStore> store;
   private final RegionSpec spec;
   private final RecentBatches recent;
+  private final PartFlushes flushes;
   private final LogPages pages;
   private final Deque<Logged> unapplied = new ArrayDeque<>(0);
   private final ReplayMemory.Share memory;
@@ -39,8 +40,10 @@ final class Replay {
       CompletableFuture<RegionStore> store,
       RegionSpec spec,
       List<LogSpan> spans,
-      RecentBatches recent) {
+      RecentBatches recent,
+      PartFlushes flushes) {
     this.recent = recent;
+    this.flushes = flushes;
     this.services = services;
     this.store = store;
     this.spec = spec;
@@ -55,7 +58,11 @@ final class Replay {
    * region never opens.
    */
   static CompletableFuture<RegionStore> whole(
-      Services services, RegionSpec spec, RegionFolder folder, RecentBatches recent) {
+      Services services,
+      RegionSpec spec,
+      RegionFolder folder,
+      RecentBatches recent,
+      PartFlushes flushes) {
     if (spec.isRefused()) {
       return new CompletableFuture<>();
     }
@@ -71,22 +78,27 @@ final class Replay {
                   .thenApply(_ -> opened);
             });
     if (spec.replay().stream().noneMatch(LogSpan::mayBeFlushed)) {
-      return onto(services, flushed, spec, spec.replay(), recent);
+      return onto(services, flushed, spec, spec.replay(), recent, flushes);
     }
     // Corrections are not logged, so a record that the manifest holds would undo them.
     return flushed.thenCompose(opened -> {
       FlushMark mark = FlushMark.of(opened.section(Section.FLUSH_MARK));
       List<LogSpan> unflushed =
           spec.replay().stream().flatMap(span -> Stream.ofNullable(span.after(mark))).toList();
-      return onto(services, flushed, spec, unflushed, recent);
+      return onto(services, flushed, spec, unflushed, recent, flushes);
     });
   }
 
   /** Replays the log that an heir has not yet applied. */
   static CompletableFuture<RegionStore> rest(
-      Services services, RegionSpec spec, OpenHeir.Takeover takeover) {
+      Services services, RegionSpec spec, OpenHeir.Takeover takeover, PartFlushes flushes) {
     return onto(
-        services, completedFuture(takeover.store()), spec, takeover.rest(), takeover.recent());
+        services,
+        completedFuture(takeover.store()),
+        spec,
+        takeover.rest(),
+        takeover.recent(),
+        flushes);
   }
 
   static Executor besideTheLoop(Services services) {
@@ -98,11 +110,12 @@ final class Replay {
       CompletableFuture<RegionStore> flushed,
       RegionSpec spec,
       List<LogSpan> spans,
-      RecentBatches recent) {
+      RecentBatches recent,
+      PartFlushes flushes) {
     if (spans.isEmpty()) {
       return flushed;
     }
-    Replay replay = new Replay(services, flushed, spec, spans, recent);
+    Replay replay = new Replay(services, flushed, spec, spans, recent, flushes);
     replay.takePage();
     return replay.replayed;
   }
@@ -114,6 +127,7 @@ final class Replay {
             readIfAllIsApplied(bytes)
                 .thenCompose(_ -> store)
                 .thenCompose(opened -> apply(opened, bytes)))
+        .thenCompose(this::flushIfTooLarge)
         .whenComplete((opened, failure) -> {
           if (failure != null) {
             store.thenAccept(RegionStore::close);
@@ -130,6 +144,12 @@ final class Replay {
             takePage();
           }
         });
+  }
+
+  private CompletableFuture<RegionStore> flushIfTooLarge(RegionStore opened) {
+    return opened.unflushedBytes() > services.config().mostReplayedAtOnce()
+        ? flushes.flushPart(opened).thenApply(_ -> opened)
+        : completedFuture(opened);
   }
 
   private CompletableFuture<?> readIfAllIsApplied(int bytes) {

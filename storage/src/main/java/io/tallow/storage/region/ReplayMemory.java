@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Lets a node's replays read only what its memory for unflushed rows has room for. When it is full,
  * they wait until the regions that have opened are flushed. The oldest may go on whenever nothing
- * is left to flush, so a tail of any length opens in the end.
+ * is left to flush, and flushes its own rows if they are too many, so a tail of any length opens.
  */
 public final class ReplayMemory {
   private static final long SMALLEST_PAGE_BYTES = 64 << 10;

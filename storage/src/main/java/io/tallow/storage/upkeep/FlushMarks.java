@@ -16,11 +16,12 @@ final class FlushMarks {
   /** {@code flushedBefore} is null unless the rewrite is a flush. */
   static void putIn(
       RegionStore.Rewrite rewrite,
+      RegionStore store,
       RegionExpiry expiry,
       @Nullable Long flushedBefore,
       Services services) {
     Region region = expiry.region();
-    FlushMark mark = lastOf(region);
+    FlushMark mark = lastOf(store);
     // Until earlier owners' logs are flushed, the last manifest's place in them stays true.
     if (flushedBefore != null || !region.tail().isInherited()) {
       long entry = flushedBefore != null ? flushedBefore : region.tail().flushedBefore();
@@ -44,10 +45,10 @@ final class FlushMarks {
 
   /** Whether it has a manifest from before cluster version 6. */
   static boolean lacksTypes(Region region) {
-    return region.folder().manifest() != null && !lastOf(region).hasTypes();
+    return region.folder().manifest() != null && !lastOf(region.store()).hasTypes();
   }
 
-  private static FlushMark lastOf(Region region) {
-    return FlushMark.of(region.store().section(Section.FLUSH_MARK));
+  private static FlushMark lastOf(RegionStore store) {
+    return FlushMark.of(store.section(Section.FLUSH_MARK));
   }
 }

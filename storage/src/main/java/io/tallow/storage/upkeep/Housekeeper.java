@@ -55,6 +55,7 @@ public final class Housekeeper {
     compactor = new Compactor(services, this::rewriterOf);
     warmer = new Warmer(services.loop(), services.background());
     stages = new AbandonedStages(services.loop(), this::rewriterOf);
+    regions.flushLongReplaysWith(region -> new ReplayFlush(services, lease, regions, pace, region));
     regions.tell(this::changed);
     regions.tell(new RegionMemory(services.engine())::changed);
     nextRound = services.loop().scheduleOnTick(PERIOD, this::round);

@@ -2,7 +2,6 @@ package io.tallow.storage.upkeep;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.engine.RegionStore.StoredTotals;
-import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.Feature;
@@ -30,8 +29,6 @@ import org.slf4j.LoggerFactory;
 /** Runs one region's flushes and compactions in turn, each through to its commit (S14). */
 public final class Rewriter {
   private static final Logger logger = LoggerFactory.getLogger(Rewriter.class);
-  private static final Duration COMMIT_LIMIT = Duration.ofSeconds(5);
-  private static final Duration COMMIT_PAUSE = Duration.ofMillis(200);
 
   /** A region with this share of a full flush is summarized in less time than an object is read. */
   private static final int FLUSHES_TOO_SMALL_FOR_MINUTES = 512;
@@ -264,7 +261,7 @@ public final class Rewriter {
         .coordinator()
         .call(
             new CoordinatorRequest.DiscardStage(region.schema().databaseId(), staged.getAsLong()),
-            COMMIT_LIMIT)
+            ManifestCommit.CALL_LIMIT)
         .thenCompose(permit -> {
           RegionStore.Rewrite discard =
               permit.granted() && region.state() == RegionState.SERVING
@@ -285,7 +282,9 @@ public final class Rewriter {
       boolean isFlush, Supplier<CompletableFuture<Boolean>> rewrite) {
     return services
         .coordinator()
-        .call(new BeginRewrite(lease, region.spec().regionId(), isFlush, isUnhurried), COMMIT_LIMIT)
+        .call(
+            new BeginRewrite(lease, region.spec().regionId(), isFlush, isUnhurried),
+            ManifestCommit.CALL_LIMIT)
         .thenCompose(permit ->
             permit.granted() && region.state() != RegionState.CLOSED
                 ? rewrite.get()
@@ -327,13 +326,15 @@ public final class Rewriter {
     RegionFolder folder = region.folder();
     RegionSpec spec = region.spec();
     expiry.recordIn(rewrite);
-    FlushMarks.putIn(rewrite, expiry, flushedBefore, services);
+    FlushMarks.putIn(rewrite, region.store(), expiry, flushedBefore, services);
     long placementVersion = folder.beginRewrite(rewrite.onlyFreesRoom() || rewrite.holdsUpExpiry());
     return services
         .loop()
         .adopt(rewrite.write())
         .thenCompose(manifest ->
-            commit(
+            ManifestCommit.run(
+                services,
+                region,
                 new CommitManifest(
                     lease,
                     spec.regionId(),
@@ -359,41 +360,6 @@ public final class Rewriter {
           } else {
             rewrite.abandon();
             folder.refused();
-          }
-        });
-  }
-
-  /** Asks until it knows, because no other rewrite can start while this one's fate is open. */
-  private CompletableFuture<Boolean> commit(CommitManifest request) {
-    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-    ask(request, outcome);
-    return outcome;
-  }
-
-  private void ask(CommitManifest request, CompletableFuture<Boolean> outcome) {
-    if (region.state() == RegionState.CLOSED) {
-      outcome.complete(false);
-      return;
-    }
-    services
-        .coordinator()
-        .call(request, COMMIT_LIMIT)
-        .whenComplete((reply, failure) -> {
-          if (failure != null) {
-            services.loop().schedule(COMMIT_PAUSE, () -> ask(request, outcome));
-            return;
-          }
-          if (reply.placement() != null) {
-            region.folder().learn(reply.placement());
-          }
-          if (reply.accepted()) {
-            region.folder().committed(request.manifest());
-          }
-          if (reply.neverAccepted()) {
-            outcome.completeExceptionally(
-                new TallowException(ErrorCode.UNAVAILABLE, "the region has got other disks"));
-          } else {
-            outcome.complete(reply.accepted());
           }
         });
   }

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,14 +152,17 @@ public final class Reply {
     };
   }
 
-  private CompletableFuture<?> run(BiFunction<Tables, Scope, Translation> translate) {
+  private CompletableFuture<?> run(BiFunction<Tables, Scope, Supplier<Translation>> translate) {
     Scope scope = new Scope(request.database(), request.policy(), backend.wallNanos(), limits);
     AtomicReference<Shape> latest = new AtomicReference<>();
     return reads
         .run(tables -> {
-          Translation translation = translate.apply(tables, scope);
-          latest.set(translation.shape());
-          return translation.planned();
+          Supplier<Translation> rest = translate.apply(tables, scope);
+          return () -> {
+            Translation translation = rest.get();
+            latest.set(translation.shape());
+            return translation.planned();
+          };
         })
         .thenAccept(result -> {
           encoder.beginRows(requireNonNull(latest.get()), result.columns());

@@ -55,6 +55,12 @@ class InfluxQlGuardsTest {
             .collect(Collectors.joining("\n"));
     root.store("north", rows);
     root.store("limited", rows);
+    root.execute(null, "CREATE DATABASE wide WITH (regions = 1)");
+    root.store(
+        "wide",
+        IntStream.range(0, 4000)
+            .mapToObj(i -> "c" + i + "=" + i)
+            .collect(Collectors.joining(",", "w ", " 1")));
     readerToken = cluster.createToken("reader", "north", "read");
     reader = cluster.client(readerToken);
   }
@@ -162,6 +168,53 @@ class InfluxQlGuardsTest {
   @MethodSource
   void pastALimit(String statement, String refusal) throws IOException {
     assertThat(ask(reader, "north", statement).text()).contains("\"error\"", refusal);
+  }
+
+  static Stream<Arguments> multipliedByAWideTable() {
+    return Stream.of(
+        Arguments.of("SELECT mean(*) AS " + "x".repeat(500_000) + " FROM w", "name is longer"),
+        Arguments.of("SELECT moving_average(*, 3) FROM w", "400 moving averages"),
+        Arguments.of(
+            "SELECT *, * FROM (SELECT * FROM w)" + ", (SELECT * FROM w)".repeat(255),
+            "memory for queries"),
+        Arguments.of(
+            "SELECT mean(*) FROM w" + ", w".repeat(29), "[[\"1970-01-01T00:00:00Z\",0,1,10,100,"));
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @MethodSource
+  void multipliedByAWideTable(String statement, String outcome) throws IOException {
+    assertThat(ask(root, "wide", statement).text()).contains(outcome);
+  }
+
+  @Test
+  void aParameterCountsAtEachUse() throws IOException {
+    String form =
+        "db=north&params=%s&q=%s"
+            .formatted(
+                URLEncoder.encode("{\"a\":\"" + "x".repeat(1_000_000) + "\"}", UTF_8),
+                URLEncoder.encode(
+                    "SELECT v FROM m WHERE k = $a" + " OR k = $a".repeat(2000), UTF_8));
+
+    assertThat(root.post("/query", form.getBytes(UTF_8)).text()).contains("counted at each use");
+  }
+
+  @Test
+  void aStatementThatIsSlowToPlanHoldsUpNoOtherAndCanBeCancelled() throws Exception {
+    // Each pattern is tried on each column, which would take minutes.
+    String patterns =
+        IntStream.range(0, 60_000).mapToObj(i -> "/.*x" + i + "/").collect(Collectors.joining(","));
+    var slow = new FutureTask<>(() -> ask(root, "wide", "SELECT " + patterns + " FROM w"));
+    Thread.ofVirtual().start(slow);
+    String listed = " FROM system.queries WHERE statement LIKE 'SELECT /%'";
+    Pause.until(
+        "the statement",
+        Duration.ofSeconds(60),
+        () -> root.execute(null, "SELECT id" + listed).size() > 0);
+
+    root.execute(null, "SELECT pg_cancel_backend(id)" + listed);
+
+    assertThat(slow.get().text()).contains("canceling statement due to user request");
   }
 
   @Test

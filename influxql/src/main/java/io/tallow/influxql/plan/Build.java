@@ -21,6 +21,7 @@ final class Build {
   private Build() {}
 
   static Expression call(Operation operation, ValueType type, Expression... arguments) {
+    Costs.parts(1);
     Expression call = Expression.Call.of(operation, type, arguments);
     for (Expression argument : arguments) {
       if (!(argument instanceof Constant)) {
@@ -148,7 +149,8 @@ final class Build {
   }
 
   static Expression bounded(Expression expression) {
-    var _ = partsLeft(expression, 0, MOST_PARTS);
+    // A part that is shared here is written out in a scan's request.
+    Costs.parts((MOST_PARTS - partsLeft(expression, 0, MOST_PARTS)) / 2);
     return expression;
   }
 

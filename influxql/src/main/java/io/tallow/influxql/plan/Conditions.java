@@ -32,6 +32,7 @@ final class Conditions {
 
   /** InfluxQL has no NOT, so a null may stand for false. */
   Expression of(Expr condition) {
+    Costs.parts(2);
     return switch (condition) {
       case Expr.Junction(boolean all, List<Expr> parts) -> {
         List<Expression> tests = new ArrayList<>(parts.size());

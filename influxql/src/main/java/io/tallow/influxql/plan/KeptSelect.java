@@ -3,9 +3,11 @@ package io.tallow.influxql.plan;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.influxql.syntax.Expr;
+import io.tallow.influxql.syntax.Statement;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
@@ -31,7 +33,7 @@ final class KeptSelect {
   private final Translation first;
   private final Plan.Scan scan;
   private final Stream stream;
-  private final Measurement.Reading table;
+  private final Node.Table table;
 
   /** What the scan tests besides WHERE, such as that a row has a value. */
   private final List<Expression> otherTests;
@@ -50,7 +52,7 @@ final class KeptSelect {
     while (Nodes.tableOf(rows) == null) {
       rows = Nodes.inputs(rows).getFirst();
     }
-    table = new Measurement.Reading(requireNonNull(Nodes.tableOf(rows)));
+    table = requireNonNull(Nodes.tableOf(rows));
     TimeRange range = selection.within(selection.range(), now);
     firstTimes = stream.times(range, selection.buckets());
     firstBuckets = bucketsWithin(firstTimes);
@@ -84,15 +86,41 @@ final class KeptSelect {
   /** About how much memory it takes. It may be the last to hold its version of the table. */
   long bytes() {
     return 4096
-        + 16L * selection.written().toString().length()
+        + selection.outputs().stream()
+            .mapToLong(output -> 2L * output.name().length() + bytesOf(output.value()))
+            .sum()
+        + 2 * bytesOf(selection.written())
+        + 128L * selection.tags().size()
         + 512L * selection.outputs().size()
         + 96L * scan.table().columns().size();
+  }
+
+  private static long bytesOf(Statement.Select select) {
+    List<Expr> all = new ArrayList<>(select.dimensions());
+    select.fields().forEach(field -> all.add(field.value()));
+    if (select.condition() != null) {
+      all.add(select.condition());
+    }
+    return all.stream().mapToLong(KeptSelect::bytesOf).sum();
+  }
+
+  /** With what it is translated into. */
+  private static long bytesOf(Expr expr) {
+    long own =
+        switch (expr) {
+          case Expr.Ref ref -> 2L * ref.name().length();
+          case Expr.Regex regex -> 32L * regex.source().length();
+          case Expr.Literal(Constant value) when value.type() == ValueType.TEXT ->
+              2L * value.asText().length();
+          default -> 0;
+        };
+    return 128 + own + expr.operands().stream().mapToLong(KeptSelect::bytesOf).sum();
   }
 
   /** Returns null if this condition, or this version of the table, needs another plan. */
   @SuppressWarnings("ReferenceEquality") // A gateway holds each version once.
   @Nullable Translation with(@Nullable Expr condition, Measurement measurement, long now) {
-    if (measurement.schema() != scan.table() || measurement.regions() != table.table().regions()) {
+    if (measurement.schema() != scan.table() || measurement.regions() != table.regions()) {
       return null;
     }
     Times.Split where = new Times(now, selection.written().zone()).split(condition);
@@ -105,7 +133,7 @@ final class KeptSelect {
     Set<String> names = new HashSet<>();
     Expr rest = where.rest() == null ? null : measurement.typed(where.rest(), names::add);
     Plan.Scan own =
-        Refiltering.apply(scan, table.table(), Expressions.concat(tests(range, rest), otherTests));
+        Refiltering.apply(scan, table, Expressions.concat(tests(range, rest), otherTests));
     if (own == null) {
       return null;
     }
@@ -128,6 +156,7 @@ final class KeptSelect {
   private List<Expression> tests(TimeRange range, @Nullable Expr condition) {
     TimeRange read =
         stream.times(range, selection.buckets()).intersect(Stream.readable(selection, range));
-    return Nodes.conditionsOf(table.where(read, condition));
+    return Nodes.conditionsOf(
+        new Measurement.Reading(table, new ColumnsByName(table.schema())).where(read, condition));
   }
 }

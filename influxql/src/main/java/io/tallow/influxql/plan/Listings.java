@@ -116,6 +116,7 @@ final class Listings {
     SortedMap<String, Type> fields = new TreeMap<>(Resolver.BY_NAME);
     SortedSet<String> tags = new TreeSet<>(Resolver.BY_NAME);
     tables.forEach(table -> table.addColumns(fields, tags));
+    Costs.parts(4L * (fields.size() + tags.size()));
     if (!readsRows()) {
       List<List<String>> rows = new ArrayList<>();
       switch (show.listing()) {
@@ -177,6 +178,7 @@ final class Listings {
     ColumnIds ids = new ColumnIds();
     List<Projection> branches = new ArrayList<>();
     for (Measurement measurement : tables) {
+      Costs.columns(1L + tags.size());
       Measurement.Reading table = measurement.read(ids);
       Node rows =
           table.where(
@@ -209,6 +211,7 @@ final class Listings {
    * true}.
    */
   private static Expr typed(Expr expr, Measurement measurement) {
+    Costs.parts(1);
     if (expr instanceof Expr.Binary(var operator, Expr.Ref left, Expr.Literal(var value), _)
         && (operator == Operator.EQUAL || operator == Operator.NOT_EQUAL)
         && value.type() != ValueType.TEXT

@@ -17,6 +17,7 @@ import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.TimeRange;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,11 +25,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a table that has a time. */
-record Measurement(TableSchema schema, int regions) implements Input {
+record Measurement(TableSchema schema, int regions, ColumnsByName columns) implements Input {
+  Measurement(TableSchema schema, int regions) {
+    this(schema, regions, new ColumnsByName(schema));
+  }
 
   @Override
   public Type typeOf(String name) {
-    Column column = schema.column(name);
+    Column column = columns.find(name);
     return column == null ? Type.ANY : typeOf(column);
   }
 
@@ -45,6 +49,7 @@ record Measurement(TableSchema schema, int regions) implements Input {
   }
 
   static void addColumns(TableSchema schema, Map<String, Type> fields, Set<String> tags) {
+    Costs.looks(2L * schema.columns().size());
     for (Column column : schema.columns()) {
       Type type = typeOf(column);
       if (type == Type.TAG) {
@@ -62,6 +67,7 @@ record Measurement(TableSchema schema, int regions) implements Input {
 
   /** A condition with this table's type for each name, of which it tells the caller. */
   Expr typed(Expr condition, Consumer<String> used) {
+    Costs.parts(1);
     if (!(condition instanceof Expr.Ref ref)) {
       return condition.mapOperands(operand -> typed(operand, used));
     }
@@ -71,14 +77,14 @@ record Measurement(TableSchema schema, int regions) implements Input {
 
   /** One reading of the table, with columns of its own. */
   Reading read(ColumnIds ids) {
-    return new Reading(ids.table(schema, regions));
+    return new Reading(ids.table(schema, regions), columns);
   }
 
-  record Reading(Node.Table table) {
+  record Reading(Node.Table table, ColumnsByName columns) {
 
     /** A column as the type that is asked for, or null where it cannot be that. */
     Expression column(Expr.Ref ref) {
-      Column column = table.schema().column(ref.name());
+      Column column = columns.find(ref.name());
       Type own = column == null ? Type.ANY : typeOf(column);
       return Rows.as(ref.type(), own, column == null || !own.isKnown() ? null : shown(column, own));
     }
@@ -110,12 +116,14 @@ record Measurement(TableSchema schema, int regions) implements Input {
     /** The tags that neither these keys nor the rows' conditions fix to one value. */
     List<Expression> otherTags(Node rows, Collection<Expression> keys) {
       List<Expression> others = new ArrayList<>(table.tags());
-      others.removeAll(keys);
+      Costs.looks(table.schema().columns().size());
+      others.removeAll(new HashSet<>(keys));
       for (Expression test : Nodes.conditionsOf(rows)) {
         if (test instanceof Expression.Call(Operation operation, var operands, _)
             && (operation == Operation.EQUAL || operation == Operation.IN)
             && operands.size() == 2
             && operands.getLast() instanceof Constant) {
+          Costs.looks(others.size());
           others.remove(operands.getFirst());
         }
       }

@@ -38,6 +38,7 @@ record Measurements(Tables tables, Scope scope) {
 
   /** The databases that stand for a database's named policies, if the client may read them. */
   List<Database> policiesOf(String database) {
+    Costs.looks(tables.databases().size());
     return tables.databases().stream()
         .filter(each -> each.name().startsWith(database + Scope.SEPARATOR))
         .toList();
@@ -47,6 +48,7 @@ record Measurements(Tables tables, Scope scope) {
     if (name instanceof Expr.Regex regex) {
       Map<String, TableSchema> all = new LinkedHashMap<>();
       for (TableSchema table : tables.allIn(database)) {
+        Costs.looks(2);
         if (isMeasurement(table)) {
           all.put(table.name(), table);
         }

@@ -46,6 +46,7 @@ final class Regexes {
   /** The values that a pattern such as {@code ^(t1|t2)$} lists, or null for any other pattern. */
   static @Nullable List<Constant> listedBy(Expr.Regex regex) {
     String source = regex.source();
+    Costs.looks(source.length());
     if (!source.startsWith("^") || !source.endsWith("$")) {
       return null;
     }
@@ -56,6 +57,7 @@ final class Regexes {
     for (int at = hasChoices ? 2 : 1; at < end; at++) {
       char next = source.charAt(at);
       if (next == '|' && hasChoices) {
+        Costs.parts(2 + value.length() / 16);
         values.add(Constant.of(value.toString()));
         value.setLength(0);
       } else if (next == '\\' && at + 1 < end && isPunctuation(source.charAt(at + 1))) {
@@ -87,6 +89,7 @@ final class Regexes {
 
   /** The names that match, in their order. */
   static List<String> among(Collection<String> names, Expr.Regex regex) {
+    Costs.looks(names.size());
     String[] all = names.toArray(String[]::new);
     Expression test = matches(new Expression.Column(0, ValueType.TEXT), regex);
     Rows rows = Rows.of(all.length, List.of(new Vector.Texts(all, all.length)));

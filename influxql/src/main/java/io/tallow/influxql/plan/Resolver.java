@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,11 +26,11 @@ final class Resolver {
   /** Names are listed in the order of their bytes. */
   static final Comparator<String> BY_NAME = ValueOrder::compare;
 
-  private final Measurements measurements;
+  private final FoundMeasurements measurements;
   private final Set<String> namesUsed = new HashSet<>();
   private boolean usesAllColumns;
 
-  Resolver(Measurements measurements) {
+  Resolver(FoundMeasurements measurements) {
     this.measurements = measurements;
   }
 
@@ -57,10 +58,10 @@ final class Resolver {
     for (Statement.Source source : select.sources()) {
       switch (source) {
         case Select inner -> inputs.add(resolve(inner, buckets, descending, true));
-        case Statement.Measurements named ->
-            measurements.find(named).forEach(table -> inputs.add(measurements.read(table)));
+        case Statement.Measurements named -> inputs.addAll(measurements.of(named));
       }
     }
+    Costs.parts(inputs.size());
     Columns columns = new Columns(inputs);
     SortedSet<String> tags = columns.groupedBy(select.dimensions());
     SelectList list = new SelectList(columns::ungrouped, buckets != null, own != null);
@@ -87,6 +88,7 @@ final class Resolver {
     return new Selection(
         select,
         outputs,
+        Selection.byName(outputs),
         List.copyOf(list.calls),
         List.copyOf(list.refs),
         inputs,
@@ -145,6 +147,7 @@ final class Resolver {
     }
 
     Expr resolve(Expr expr) {
+      Costs.parts(1);
       if (!(expr instanceof Expr.Ref ref)) {
         return expr.mapOperands(this::resolve);
       }
@@ -161,7 +164,8 @@ final class Resolver {
     }
 
     SortedSet<String> groupedBy(List<Expr> dimensions) {
-      for (Expr dimension : dimensions) {
+      Costs.parts(dimensions.size());
+      for (Expr dimension : new LinkedHashSet<>(dimensions)) {
         switch (dimension) {
           case Expr.Call _ -> {}
           case Expr.Ref ref when ref.isTime() ->
@@ -169,6 +173,7 @@ final class Resolver {
           case Expr.Ref ref -> grouped.add(ref.name());
           case Expr.Wildcard _, Expr.Regex _ -> {
             list();
+            Costs.looks(1 + 8L * tags.size());
             groupsByPattern = true;
             grouped.addAll(
                 dimension instanceof Expr.Regex regex ? Regexes.among(tags, regex) : tags);
@@ -176,6 +181,7 @@ final class Resolver {
           default -> throw Errors.invalid("only time and tag dimensions allowed");
         }
       }
+      Costs.columns(grouped.size());
       namesUsed.addAll(grouped);
       return grouped;
     }
@@ -184,6 +190,7 @@ final class Resolver {
     List<Expr.Ref> ungrouped() {
       if (ungrouped == null) {
         list();
+        Costs.parts(2L * (fields.size() + tags.size()));
         List<Expr.Ref> all = new ArrayList<>();
         fields.forEach((name, type) -> all.add(new Expr.Ref(name, type)));
         if (!groupsByPattern && !fields.isEmpty()) {
@@ -199,7 +206,11 @@ final class Resolver {
 
     private void list() {
       if (!isListed) {
-        inputs.forEach(input -> input.addColumns(fields, tags));
+        for (Input input : inputs) {
+          int before = fields.size() + tags.size();
+          input.addColumns(fields, tags);
+          Costs.parts((long) fields.size() + tags.size() - before);
+        }
         isListed = true;
         usesAllColumns = true;
       }

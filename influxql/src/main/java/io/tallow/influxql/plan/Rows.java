@@ -67,6 +67,7 @@ record Rows(
 
   /** With more values, or others in the place of some. */
   Rows with(Map<? extends Expr, Expression> more) {
+    Costs.looks(4L * values.size());
     Map<Expr, Expression> all = new HashMap<>(values);
     all.putAll(more);
     return new Rows(node, tags, time, all, ties);

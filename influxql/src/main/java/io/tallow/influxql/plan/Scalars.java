@@ -46,6 +46,7 @@ record Scalars(Function<Expr, Expression> leaves, boolean keepsIntegers) {
   }
 
   Expression of(Expr expr) {
+    Costs.parts(1);
     return switch (expr) {
       case Expr.Literal(Constant value) -> value;
       case Expr.Ref _ -> leaves.apply(expr);

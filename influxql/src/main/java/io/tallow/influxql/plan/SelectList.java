@@ -60,13 +60,19 @@ final class SelectList {
           && (kind == null ? ref.type().isNumber() : kind.takes(ref.type()))) {
         addOne(
             new Field(
-                resolve.apply(reading(written.value(), ref)), nameOf(written) + "_" + ref.name()));
+                resolve.apply(reading(written.value(), ref)), joined(nameOf(written), ref.name())));
       }
     }
   }
 
+  private static String joined(String start, String end) {
+    Costs.parts((start.length() + end.length()) / 32);
+    return start + "_" + end;
+  }
+
   private List<Expr.Ref> matching(Expr pattern) {
     List<Expr.Ref> candidates = all.get();
+    Costs.looks(1L + candidates.size());
     if (pattern instanceof Expr.Regex regex) {
       Set<String> names =
           Set.copyOf(Regexes.among(candidates.stream().map(Expr.Ref::name).toList(), regex));
@@ -91,6 +97,7 @@ final class SelectList {
     if (fields.size() >= MOST_OUTPUTS) {
       throw Errors.pastLimit("a SELECT can have " + MOST_OUTPUTS + " columns");
     }
+    Costs.columns(1);
     fields.add(field);
     if (field.value() instanceof Expr.Call call) {
       Calls.tagsOf(call).forEach(tag -> fields.add(new Field(tag, null)));
@@ -107,6 +114,7 @@ final class SelectList {
     List<Output> outputs = new ArrayList<>(fields.size());
     for (Field field : fields) {
       String name = field.alias() == null ? unused(nameOf(field), uses) : field.alias();
+      Costs.name(name.length());
       outputs.add(new Output(name, field.value(), check(field.value())));
     }
     checkTogether();

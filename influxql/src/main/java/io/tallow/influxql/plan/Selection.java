@@ -4,6 +4,7 @@ import io.tallow.influxql.syntax.Expr;
 import io.tallow.influxql.syntax.Statement;
 import io.tallow.influxql.syntax.Type;
 import io.tallow.sql.plan.TimeRange;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 record Selection(
     Statement.Select written,
     List<Output> outputs,
+    Map<String, Output> outputsByName,
     List<Expr.Call> calls,
     List<Expr.Ref> refs,
     List<Input> inputs,
@@ -49,13 +51,16 @@ record Selection(
         && (buckets == null || !refs.isEmpty());
   }
 
+  /** Of outputs with one name, the first counts. */
+  static Map<String, Output> byName(List<Output> outputs) {
+    Map<String, Output> byName = new HashMap<>();
+    outputs.forEach(output -> byName.putIfAbsent(output.name(), output));
+    return byName;
+  }
+
   @Nullable Output output(String name) {
-    for (Output output : outputs) {
-      if (output.name().equals(name)) {
-        return output;
-      }
-    }
-    return null;
+    Costs.looks(1);
+    return outputsByName.get(name);
   }
 
   @Override
@@ -69,6 +74,7 @@ record Selection(
 
   @Override
   public void addColumns(Map<String, Type> fields, Set<String> otherTags) {
+    Costs.looks(2L * (outputs.size() + tags.size()));
     for (Output output : outputs) {
       if (output.type().isKnown()) {
         fields.merge(output.name(), output.type(), Type::or);

@@ -3,7 +3,6 @@ package io.tallow.influxql.plan;
 import io.tallow.influxql.syntax.Expr;
 import io.tallow.influxql.syntax.Statement;
 import io.tallow.influxql.syntax.Statement.Select;
-import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
@@ -30,7 +29,7 @@ final class Selects {
     this.scope = scope;
   }
 
-  static Translation translate(Select select, Measurements measurements, KeptSelects kept) {
+  static Translation translate(Select select, FoundMeasurements measurements, KeptSelects kept) {
     long now = measurements.scope().now();
     Measurement only = onlyTableOf(select, measurements);
     var key =
@@ -54,14 +53,14 @@ final class Selects {
     return translation;
   }
 
-  private static @Nullable Measurement onlyTableOf(Select select, Measurements measurements) {
+  private static @Nullable Measurement onlyTableOf(Select select, FoundMeasurements measurements) {
     if (select.sources().size() > 1
         || !(select.sources().getFirst() instanceof Statement.Measurements named)
         || named.name() instanceof Expr.Regex) {
       return null;
     }
-    List<TableSchema> found = measurements.find(named);
-    return found.isEmpty() ? null : measurements.read(found.getFirst());
+    List<Measurement> found = measurements.of(named);
+    return found.isEmpty() ? null : found.getFirst();
   }
 
   private boolean isNameInRows() {
@@ -88,6 +87,7 @@ final class Selects {
     if (!isNameInRows()) {
       return plan(selection.names().getFirst(), List.of());
     }
+    Costs.parts(selection.names().size());
     List<Supplier<Plan>> parts = new ArrayList<>();
     selection.names().forEach(name -> parts.add(() -> plan(name, List.of())));
     return new Plan.Concatenate(types(), selection.descending() ? parts.reversed() : parts);

@@ -15,6 +15,7 @@ import io.tallow.sql.plan.TimeRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,7 +85,7 @@ record Sources(
     }
     rows = rows.with(groupTags);
     List<Expression> others = inner.series();
-    others.removeAll(rows.series());
+    others.removeAll(new HashSet<>(rows.series()));
     rows = rows.at(rows.time(), Expressions.concat(Build.by(others, false), inner.ties()));
     if (reduced.isEmpty() && shown.stream().noneMatch(ref -> ref.type().isKnown())) {
       return rows.where(Constant.FALSE);
@@ -95,6 +96,7 @@ record Sources(
 
   private Rows rows(
       Node node, Expression time, Function<Expr.Ref, Expression> columns, List<RowOrder> ties) {
+    Costs.columns(1L + tags.size() + shown.size() + reduced.size());
     Map<String, Expression> series = new LinkedHashMap<>();
     tags.forEach(tag -> series.put(tag, columns.apply(new Expr.Ref(tag, Type.TAG))));
     Map<Expr, Expression> values = new HashMap<>();
@@ -108,6 +110,7 @@ record Sources(
     List<Projection> projections = new ArrayList<>();
     for (Rows branch : branches) {
       List<Expression> outputs = new ArrayList<>(branch.tags().values());
+      Costs.columns((long) outputs.size() + wanted.size());
       outputs.add(branch.time());
       outputs.add(Build.integer(projections.size()));
       for (Expr value : wanted) {

@@ -67,6 +67,13 @@ record Transformations(ColumnIds ids, boolean descending, long usualUnit) {
     return window.over(result).with(values);
   }
 
+  static int movingAveragesIn(Expr value) {
+    return value instanceof Expr.Call call
+        ? (Calls.kindOf(call) == Kind.MOVING_AVERAGE ? 1 : 0)
+            + movingAveragesIn(Calls.inputOf(call))
+        : 0;
+  }
+
   /** Where merged series repeat a time, a rate takes only the first of those values. */
   private static Expression input(Rows rows, Expr.Call call, Windowing repeats) {
     Expression x = rows.value(Calls.inputOf(call));

@@ -9,6 +9,7 @@ import io.tallow.sql.plan.Plan;
 import io.tallow.sql.template.Planned;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that is ready to run, and how its rows form series. */
@@ -18,13 +19,16 @@ public record Translation(Planned planned, Shape shape) {
     this(new Planned(plan, columnsOf(plan), use), shape);
   }
 
-  public static Translation of(
+  /** Finds the tables, and gives the rest of the work, which any thread may do. */
+  public static Supplier<Translation> of(
       Statement.Select select, Tables tables, Scope scope, KeptSelects kept) {
-    return Selects.translate(select, new Measurements(tables, scope), kept);
+    var found = new FoundMeasurements(select, new Measurements(tables, scope));
+    return () -> Selects.translate(select, found, kept);
   }
 
-  public static Translation of(Statement.Show show, Tables tables, Scope scope) {
-    return new Listings(show, new Measurements(tables, scope)).translate();
+  public static Supplier<Translation> of(Statement.Show show, Tables tables, Scope scope) {
+    Translation listing = new Listings(show, new Measurements(tables, scope)).translate();
+    return () -> listing;
   }
 
   private static List<ResultColumn> columnsOf(Plan plan) {

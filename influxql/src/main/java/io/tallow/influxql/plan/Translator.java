@@ -37,6 +37,9 @@ final class Translator {
   /** Each stream reads its subqueries anew, so their readings could grow exponentially. */
   private static final int MOST_READINGS = 256;
 
+  /** Each is a window of its own, through which all other columns pass. SQL allows as many. */
+  private static final int MOST_MOVING_AVERAGES = 400;
+
   /** Marks the column that numbers a stream's rows of one time. */
   private static final Expr.Ref PLACE = new Expr.Ref("time", Type.INTEGER);
 
@@ -46,6 +49,7 @@ final class Translator {
   private final Iterator<Long> knownStarts;
   private @Nullable Projection firstUnknownStart;
   private int readings;
+  private int movingAverages;
 
   private TimeRange readable = TimeRange.ALL;
 
@@ -87,6 +91,7 @@ final class Translator {
     }
 
     Rows rows() {
+      Costs.columns((long) selection.outputs().size() + tags.size());
       Map<Stream, List<Expr.Call>> streams = Stream.allOf(selection);
       List<Rows> parts = new ArrayList<>();
       streams.forEach((stream, calls) -> parts.add(stream(stream, calls)));
@@ -133,6 +138,10 @@ final class Translator {
       if (!isTransformed) {
         return rows;
       }
+      movingAverages += calls.stream().mapToInt(Transformations::movingAveragesIn).sum();
+      if (movingAverages > MOST_MOVING_AVERAGES) {
+        throw Errors.pastLimit("a statement can have " + MOST_MOVING_AVERAGES + " moving averages");
+      }
       long unit = buckets == null ? Timestamps.SECOND : buckets.width();
       rows = new Transformations(ids, stream.descending(), unit).add(rows, calls);
       boolean showsGaps =
@@ -172,6 +181,7 @@ final class Translator {
         Collection<Expr.Ref> fields) {
       Sources sources = new Sources(ids, selection, tags, shown, fields);
       List<Rows> branches = new ArrayList<>(1);
+      Costs.looks(selection.inputs().size());
       for (Input input : selection.inputs()) {
         if (!input.names().contains(name)) {
           continue;

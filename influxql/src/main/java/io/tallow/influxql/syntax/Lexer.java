@@ -2,6 +2,7 @@ package io.tallow.influxql.syntax;
 
 import io.tallow.influxql.syntax.Token.Kind;
 import io.tallow.model.TallowException;
+import io.tallow.model.draft.Checks;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
@@ -18,10 +19,14 @@ final class Lexer {
   private static final List<String> PAIRS = List.of("=~", "!~", "!=", "<>", "<=", ">=", "::");
   private static final int LONGEST_SHOWN = 60;
 
+  /** As many as one body can bring. Each use of a parameter is planned and sent on anew. */
+  private static final int MOST_CHARACTERS_BOUND = 4 << 20;
+
   private final String text;
   private final Map<String, Expr> parameters;
   private int position;
   private int endOfTaken;
+  private long charactersBound;
   private @Nullable Token ahead;
 
   Lexer(String text, Map<String, Expr> parameters) {
@@ -32,6 +37,10 @@ final class Lexer {
   Token peek() {
     if (ahead == null) {
       ahead = scan();
+      boolean isName = ahead.kind() == Kind.WORD || ahead.kind() == Kind.NAME;
+      if (isName && ahead.text().length() > Checks.NAME_LENGTH) {
+        throw Errors.pastLimit("a name is longer than " + Checks.NAME_LENGTH + " characters");
+      }
     }
     return ahead;
   }
@@ -133,7 +142,22 @@ final class Lexer {
   private Token parameter(int start) {
     position++;
     String name = at(position) == '"' ? quoted() : word();
-    return switch (parameters.get(name)) {
+    Expr bound = parameters.get(name);
+    charactersBound +=
+        switch (bound) {
+          case Expr.Ref identifier -> identifier.name().length();
+          case Expr.Regex regex -> regex.source().length();
+          case Expr.Literal(Constant literal) when literal.type() == ValueType.TEXT ->
+              literal.asText().length();
+          case null, default -> 0;
+        };
+    if (charactersBound > MOST_CHARACTERS_BOUND) {
+      throw Errors.pastLimit(
+          "its parameters, counted at each use, are longer than "
+              + MOST_CHARACTERS_BOUND
+              + " characters");
+    }
+    return switch (bound) {
       case null -> throw errorAt(start, "missing parameter: " + name);
       case Expr.Ref identifier -> new Token(Kind.NAME, identifier.name(), null, start);
       case Expr value -> value(value, start);

@@ -3,6 +3,7 @@ package io.tallow.influxql.syntax;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.memory.Scratch;
 import io.tallow.sql.syntax.Errors;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,12 +14,17 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Reads the JSON object that gives values to {@code $name}. */
 final class Parameters {
+  private static final long BYTES_PER_NODE = 128;
+  private static final long BYTES_PER_CHARACTER = 6;
+
   private Parameters() {}
 
   static Map<String, Expr> parse(@Nullable String json) {
     if (json == null) {
       return Map.of();
     }
+    long nodes = json.chars().filter(each -> each == ',' || each == '[' || each == '{').count();
+    Scratch.charge(BYTES_PER_NODE * nodes + BYTES_PER_CHARACTER * json.length());
     JsonNode all;
     try {
       all = JsonMapper.shared().readTree(json);

@@ -352,6 +352,15 @@ public final class Tables {
         read.get().handle(this::outcomeOf).thenAccept(each -> outcomes.put(id, each)));
   }
 
+  /**
+   * Gives what to throw so that binding begins again after some work. The statement then still
+   * rests on the versions named so far.
+   */
+  public RuntimeException pendingOn(CompletableFuture<?> work) {
+    readForValues.putAll(named);
+    return new Pending(work);
+  }
+
   /** Sets a step that must have run for all the named tables together before any is read. */
   public void setFirstStep(Function<List<TableSchema>, CompletableFuture<?>> step) {
     firstStep = step;

@@ -142,8 +142,10 @@ public final class Nodes {
       case Node.Let let -> provides(let.body(), column);
       case Node.Compute compute ->
           compute.values().containsKey(column) || provides(compute.input(), column);
-      case Node.Window window ->
-          window.calls().containsKey(column) || provides(window.input(), column);
+      case Node.Window window -> {
+        Scratch.work(WORK_FOR_A_LOOK);
+        yield window.calls().containsKey(column) || provides(window.input(), column);
+      }
       case Node.FillGaps fill ->
           fill.filled().containsKey(column) || provides(fill.input(), column);
       case Node.Expand expand ->

@@ -1,0 +1,21 @@
+# A large node's tail killed each smaller heir
+
+**Found by** a stress test of 0.6.0's limits.
+
+**How it showed.** A storage node of 2 GB crashed with 250 MB of unflushed rows in one region. The three others, of 256 MB, each ran out of memory as they opened it.
+
+**Cause.** The oldest replay could go on without a limit, and could not flush before it had ended.
+
+**Fix.** A replay that holds more than its node would ever leave flushes those rows, and goes on. The parts' objects all go to the disks that the region had at first, and one commit replaces
+the whole tail before the region serves. To the leader that is an ordinary flush, so no message or format changed, and the guard against fatal flushes covers it.
+
+| Option | Verdict |
+|---|---|
+| Limit a region's unflushed rows by the smallest heap | It slows the large nodes all the time, and does not help a cluster that is given less memory after a crash |
+| Commit each part, with its place in the log | A new kind of manifest and of commit, which 0.6.0 could not roll back to |
+| Serve at once, and let the first flush commit the parts | If the region's disks changed meanwhile, a serving region would have to open again. Its garbage collection would also take the committed manifest for dead. |
+| One commit before it serves | Chosen |
+
+**Cost.** Such a region needs room on the disks in order to open, and waits until there is some. A tail from a node of the same size does not.
+
+**Test.** `LongTailTest`, and `LessMemoryTest` in the simulator.

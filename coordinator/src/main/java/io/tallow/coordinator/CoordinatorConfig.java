@@ -20,6 +20,7 @@ import java.util.List;
  * @param heapBytes the heap that is this coordinator's own
  * @param deputiesAlways whether a single cell has a deputy too. That only adds a hop, and is for
  *     tests: see journal/deputies-watch.md.
+ * @param onOneMachine whether all hosts are labels on this machine, and so have one clock
  */
 public record CoordinatorConfig(
     NodeIdentity self,
@@ -33,7 +34,8 @@ public record CoordinatorConfig(
     VersionRange versions,
     String clusterId,
     long heapBytes,
-    boolean deputiesAlways) {
+    boolean deputiesAlways,
+    boolean onOneMachine) {
 
   public static final Duration DEFAULT_KEEP_RESULTS = Limits.DEFAULT.keepResults();
 
@@ -53,6 +55,7 @@ public record CoordinatorConfig(
         VersionRange.OF_THIS_BUILD,
         "",
         Runtime.getRuntime().maxMemory(),
+        false,
         false);
   }
 
@@ -69,7 +72,8 @@ public record CoordinatorConfig(
         versions,
         clusterId,
         heapBytes,
-        deputiesAlways);
+        deputiesAlways,
+        onOneMachine);
   }
 
   public CoordinatorConfig withSilence(Duration duration) {
@@ -85,7 +89,8 @@ public record CoordinatorConfig(
         versions,
         clusterId,
         heapBytes,
-        deputiesAlways);
+        deputiesAlways,
+        onOneMachine);
   }
 
   public CoordinatorConfig withDefaultRegions(int count) {
@@ -101,7 +106,8 @@ public record CoordinatorConfig(
         versions,
         clusterId,
         heapBytes,
-        deputiesAlways);
+        deputiesAlways,
+        onOneMachine);
   }
 
   public CoordinatorConfig withAutoBalance(boolean on) {
@@ -117,7 +123,8 @@ public record CoordinatorConfig(
         versions,
         clusterId,
         heapBytes,
-        deputiesAlways);
+        deputiesAlways,
+        onOneMachine);
   }
 
   public CoordinatorConfig withKeepResults(Duration duration) {
@@ -134,7 +141,8 @@ public record CoordinatorConfig(
         versions,
         clusterId,
         heapBytes,
-        deputiesAlways);
+        deputiesAlways,
+        onOneMachine);
   }
 
   public CoordinatorConfig withVersions(VersionRange spoken) {
@@ -150,7 +158,8 @@ public record CoordinatorConfig(
         spoken,
         clusterId,
         heapBytes,
-        deputiesAlways);
+        deputiesAlways,
+        onOneMachine);
   }
 
   public CoordinatorConfig withClusterId(String id) {
@@ -166,7 +175,8 @@ public record CoordinatorConfig(
         versions,
         id,
         heapBytes,
-        deputiesAlways);
+        deputiesAlways,
+        onOneMachine);
   }
 
   public CoordinatorConfig withHeapBytes(long bytes) {
@@ -182,7 +192,8 @@ public record CoordinatorConfig(
         versions,
         clusterId,
         bytes,
-        deputiesAlways);
+        deputiesAlways,
+        onOneMachine);
   }
 
   public CoordinatorConfig withDeputiesAlways(boolean on) {
@@ -198,6 +209,24 @@ public record CoordinatorConfig(
         versions,
         clusterId,
         heapBytes,
+        on,
+        onOneMachine);
+  }
+
+  public CoordinatorConfig withOneMachine(boolean on) {
+    return new CoordinatorConfig(
+        self,
+        coordinators,
+        copies,
+        logQuorum,
+        silence,
+        defaultRegions,
+        autoBalance,
+        limits,
+        versions,
+        clusterId,
+        heapBytes,
+        deputiesAlways,
         on);
   }
 

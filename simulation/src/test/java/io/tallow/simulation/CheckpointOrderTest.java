@@ -54,7 +54,8 @@ final class CheckpointOrderTest extends SqlStage {
   void aCutByStampsAloneIsCaught() {
     stage.cluster.rewriteStorageRequests(Fault.LOGS_ARE_CUT_BY_STAMPS_ALONE::plantIn);
     writeInTurn(Duration.ofMillis(20), 0);
-    assertThat(leadsAtMoments()).contains(-1L);
+    StageArchive.start(stage, folder);
+    assertThat(leadsBeforeStatements(folder, 20)).contains(-1L);
   }
 
   /** The leader hears a's owner late, so that owner's upper bound is far ahead. */
@@ -173,6 +174,52 @@ final class CheckpointOrderTest extends SqlStage {
     stage.world.runFor(Duration.ofSeconds(1));
     stage.cluster.distortStorageReplies(reply -> reply);
     assertThat(leadsAtMoments()).isSubsetOf(0L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noTimeDaemonTearsAMoment(boolean plantsFault) {
+    writeInTurn(Duration.ofMillis(20), 0);
+    StageArchive.start(stage, folder);
+    var daemons = new TimeDaemons(stage.world, Duration.ofSeconds(1));
+    daemons.steps = false;
+    if (plantsFault) {
+      daemons.slewsSteadyClocks = true;
+      stage.cluster.distortStorageReplies(
+          reply -> reply instanceof ClockReading was ? new ClockReading(was.nanos(), true) : reply);
+    }
+    daemons.runOn(stage.cluster.machines());
+
+    List<Long> leads = leadsBeforeStatements(folder, 20);
+    assertThat(leads.stream().allMatch(lead -> lead == 0 || lead == 1)).isEqualTo(!plantsFault);
+  }
+
+  /** As on a system that has no steady clock, or under libfaketime. */
+  @ParameterizedTest
+  @CsvSource({"storage-1, 1.08", "storage-2, 0.92", "storage-1, 1.01", "leader, 0.9"})
+  void norDoesAnyLastingRateOfAllClocks(String node, double rate) {
+    writeInTurn(Duration.ofMillis(20), 0);
+    Machine machine = node.equals("leader") ? stage.leader() : stage.world.machine(node);
+    machine.slew(rate);
+    machine.setSteadyRate(rate);
+
+    assertThat(leadsInBackups()).isSubsetOf(0L, 1L);
+    StageArchive.start(stage, folder.resolve("archive"));
+    assertThat(leadsBeforeStatements(folder.resolve("archive"), 8)).isSubsetOf(0L, 1L);
+  }
+
+  private List<Long> leadsBeforeStatements(Path archive, int count) {
+    List<Long> statements = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      stage.world.runFor(Duration.ofMillis(130));
+      statements.add(deleteFromOtherTable());
+    }
+    List<Long> leads = new ArrayList<>();
+    for (long statement : statements) {
+      restore("before" + statement, archive, new Wish(null, null, statement));
+      leads.add(leadIn("before" + statement));
+    }
+    return leads;
   }
 
   /** Gives the procedure's id. */

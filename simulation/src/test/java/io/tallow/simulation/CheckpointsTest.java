@@ -6,6 +6,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.procedure.Result;
 import io.tallow.simulation.CheckpointsUnderFaultsTest.Fault;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;
 import io.tallow.wire.RegionRequest;
@@ -270,7 +271,12 @@ final class CheckpointsTest extends SqlStage {
     stage.until("its start", () -> all.stream().noneMatch(Machine::isRunning));
     backup = stage.running("backup").id();
 
+    var leases =
+        stage.cluster.holdStorageCalls(
+            (_, request) -> request instanceof CoordinatorRequest.AcquireLease);
     all.forEach(stage.cluster::bootIfDown);
+    stage.world.runFor(Duration.ofSeconds(5));
+    leases.complete(null);
 
     stage.until("the backup", () -> stage.ledger().result(backup) != null);
     assertThat(stage.ledger().result(backup).failure())

@@ -6,6 +6,7 @@ import io.tallow.gateway.routing.Router;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest.Write;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
@@ -45,6 +46,40 @@ final class HeldWriteTest {
     assertThat(stage.await(held(job(first), Duration.ofMillis(3800))).status()).isEqualTo(503);
 
     correctAndCheck();
+  }
+
+  /** The owner's clock falls behind, both before the try and while it is on its way. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 4, 20, 80})
+  void noSlewLetsATryLandAfterItsDeadline(int idleSeconds) {
+    assertThat(valueAfterALateTry(idleSeconds)).isEqualTo(2);
+  }
+
+  @Test
+  void aDeadlineWithoutAMarginForSlewsIsCaught() {
+    stage.cluster.rewriteStorageRequests(request ->
+        request instanceof Write was && !was.batches().isEmpty()
+            ? new Write(
+                was.batches(),
+                was.caller(),
+                was.notAfter() + Duration.ofMillis(was.caller().millisLeft() / 5).toNanos(),
+                null,
+                null)
+            : request);
+
+    assertThat(valueAfterALateTry(0)).isEqualTo(1);
+  }
+
+  private long valueAfterALateTry(int idleSeconds) {
+    stage.await(write(first, job(first), 0));
+    first.slew(1 + TimeDaemons.MOST_SLEW);
+    stage.cluster.machines(Role.STORAGE).forEach(owner -> owner.slew(1 - TimeDaemons.MOST_SLEW));
+    stage.world.runFor(Duration.ofSeconds(idleSeconds));
+    assertThat(stage.await(held(job(first), Duration.ofMillis(3400))).status()).isEqualTo(503);
+    assertThat(stage.await(write(second, job(second), 2)).status()).isEqualTo(204);
+    stage.world.links().repair();
+    stage.world.runFor(Duration.ofSeconds(10));
+    return stored();
   }
 
   @Test

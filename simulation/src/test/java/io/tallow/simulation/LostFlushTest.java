@@ -394,7 +394,7 @@ final class LostFlushTest {
     stage.world.runFor(Duration.ofMinutes(2));
     lose(loseLaterEntries);
 
-    assertThat(stage.state().version()).isEqualTo(6);
+    assertThat(stage.state().version()).isEqualTo(VersionRange.OF_THIS_BUILD.newest());
     assertThat(sql("SELECT mw FROM plain")).isEqualTo("[[null]]");
     if (turnedOn) {
       assertThat(sql("SELECT mw FROM narrow") + typeOf("narrow", "mw"))

@@ -22,6 +22,9 @@ final class ProbeChecks {
   /** By boot id, the furthest that a node's clock was ahead in any answer. */
   private final Map<Long, Long> mostAhead = new HashMap<>();
 
+  /** What a deputy's slewed clock may add to a reading while it holds it. */
+  long slewNanos;
+
   ProbeChecks(World world, Invariant.Violations violations) {
     this.world = world;
     this.violations = violations;
@@ -49,7 +52,8 @@ final class ProbeChecks {
       for (CellReport.News news : report.news()) {
         violations.check(
             Invariant.DEPUTIES_ONLY_PASS_ON,
-            ahead(news.reply()) <= mostAhead.getOrDefault(news.reply().bootId(), Long.MIN_VALUE),
+            ahead(news.reply()) - slewNanos
+                <= mostAhead.getOrDefault(news.reply().bootId(), Long.MIN_VALUE),
             () -> node + " reported a later time than a node's clock: " + news);
       }
     }

@@ -94,6 +94,7 @@ final class SimulatedCluster {
   /** For coordinators that start from now on. */
   int copies = 3;
 
+  boolean onOneMachine;
   boolean deputiesAlways = Boolean.getBoolean("tallow.deputies");
   LogQuorum logQuorum = LogQuorum.THREE_OF_FOUR;
   DiskSettings diskSettings = DiskSettings.SMALL;
@@ -500,6 +501,7 @@ final class SimulatedCluster {
                 environment,
                 CoordinatorConfig.of(identity, coordinators, copies)
                     .withLogQuorum(logQuorum)
+                    .withOneMachine(onOneMachine)
                     .withDeputiesAlways(deputiesAlways)
                     .withClusterId(runsAlerts ? alertmanager.cluster : "")
                     .withVersions(build),

@@ -38,6 +38,9 @@ final class Simulation {
   /** From here on there are three gateways, which run an alert. */
   static final long FIRST_SEED_WITH_ALERTS = 10_000_000_001L;
 
+  /** From here on every clock is slewed and stepped all the time, and no alert runs. */
+  static final long FIRST_SEED_WITH_TIME_DAEMONS = 1_000_000_000_001L;
+
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
 
   final World world;
@@ -76,6 +79,9 @@ final class Simulation {
     faults = new Faults(world, cluster, consensus, fault -> logger.info("FAULT: {}", fault));
     var stamps = new StampChecks(violations, cluster);
     var probes = new ProbeChecks(world, violations);
+    if (seed >= FIRST_SEED_WITH_TIME_DAEMONS) {
+      probes.slewNanos = (long) (FAULTY_TIME.toNanos() * TimeDaemons.MOST_SLEW);
+    }
     cluster.watchLogs(stamps::logged);
     consensus.afterEachCommit(() -> {
       stamps.committed();
@@ -92,7 +98,7 @@ final class Simulation {
       for (String database : List.of("east", "west", "coast")) {
         tenants.add(new SqlTenant(world, violations, sql, database));
       }
-      if (seed >= FIRST_SEED_WITH_ALERTS) {
+      if (seed >= FIRST_SEED_WITH_ALERTS && seed < FIRST_SEED_WITH_TIME_DAEMONS) {
         cluster.runsAlerts = true;
         alarms.add(new AlarmTenant(world, violations, cluster, sql));
       }
@@ -151,6 +157,9 @@ final class Simulation {
     }
     if (seed >= FIRST_SEED_WITH_DEPUTIES) {
       repeat(3000, faults::strikeADeputy);
+    }
+    if (seed >= FIRST_SEED_WITH_TIME_DAEMONS) {
+      new TimeDaemons(world, Duration.ofSeconds(10)).runOn(cluster.machines());
     }
     for (SqlTenant tenant : tenants) {
       repeat(200, tenant::changeIfIdle);

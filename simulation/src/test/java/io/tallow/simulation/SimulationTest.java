@@ -63,6 +63,12 @@ final class SimulationTest {
   }
 
   @Test
+  void theyHoldUnderTimeDaemonsToo() {
+    long first = Simulation.FIRST_SEED_WITH_TIME_DAEMONS;
+    assertThat(failuresOf(seeds(first + "-" + (first + 19)))).isEmpty();
+  }
+
+  @Test
   void aSeedWithSqlReproducesItsRun() {
     Simulation.Summary first = new Simulation(Simulation.FIRST_SEED_WITH_SQL).run();
 

@@ -118,7 +118,7 @@ final class LeaseWork {
       }
       case StorageRequest.ShareTime call -> {
         requireLease(call.lease());
-        yield CompletableFuture.completedFuture(leaderClock.hear(call, loop.nanoTime()));
+        yield loop.prepareSteadyClock().thenApply(_ -> leaderClock.hear(call, loop.steadyNanos()));
       }
       case StorageRequest.Scan scan -> scans.scan(scan);
       case StorageRequest.Measure measure -> census.measure(measure);

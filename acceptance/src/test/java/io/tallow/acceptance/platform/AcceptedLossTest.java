@@ -80,7 +80,7 @@ class AcceptedLossTest {
 
     // Leases whose ids are used again get fenced, which by itself uses up an epoch or two.
     assertANewFlushOutlivesLostOnes(4);
-    assertThat(cluster.run("version")).contains("runs at version 6");
+    assertThat(cluster.run("version")).contains("runs at version 7");
   }
 
   @Test
@@ -584,7 +584,7 @@ class AcceptedLossTest {
   }
 
   private void foundAtVersionFive() throws Exception {
-    found(new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow"));
+    found(new Releases(top).installOneThatSpeaksUpTo(5).resolve("bin/tallow"));
     cluster.down();
     cluster.run("up");
   }

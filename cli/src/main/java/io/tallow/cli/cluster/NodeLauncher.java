@@ -3,6 +3,7 @@ package io.tallow.cli.cluster;
 import io.tallow.cli.common.ConfigFile;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
+import io.tallow.cli.server.ServerCommand;
 import io.tallow.cli.server.SharedOptions;
 import io.tallow.client.Pause;
 import io.tallow.wire.Address;
@@ -125,6 +126,10 @@ final class NodeLauncher {
                     .collect(Collectors.joining(","))));
     if (node.rack() != null) {
       arguments.add(NetworkOptions.RACK + "=" + node.rack());
+    }
+    if (node.kind() == NodeKind.COORDINATOR
+        && layout.nodes().stream().anyMatch(other -> !other.host().equals(node.host()))) {
+      arguments.add(ServerCommand.ONE_MACHINE);
     }
     arguments.addAll(layout.options());
     return arguments;

@@ -165,6 +165,7 @@ final class Roles {
             .withClusterId(clusterId)
             .withHeapBytes(whole ? heap() / 3 : heap())
             .withDeputiesAlways(Boolean.getBoolean("tallow.deputies"))
+            .withOneMachine(options.oneMachine)
             .withAutoBalance(!shared.noBalance);
     if (shared.logQuorum != null) {
       config = config.withLogQuorum(shared.logQuorum);

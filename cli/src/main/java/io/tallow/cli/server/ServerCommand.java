@@ -27,6 +27,8 @@ import picocli.CommandLine.Option;
       "      --coordinators db1:4100,db2:4100,db3:4100 --credentials /etc/tallow/credentials"
     })
 public final class ServerCommand implements Callable<Integer> {
+  public static final String ONE_MACHINE = "--one-machine";
+
   @Option(names = "--role", required = true, description = "One of: ${COMPLETION-CANDIDATES}.")
   NodeKind role = NodeKind.ALL;
 
@@ -42,6 +44,12 @@ public final class ServerCommand implements Callable<Integer> {
       description =
           "A name that no other node has. Default: ROLE-ADDRESS-PORT. Coordinators are named by their place in --coordinators, and the arbiter by its role.")
   @Nullable String name;
+
+  @Option(
+      names = ONE_MACHINE,
+      description =
+          "For coordinators: all hosts are labels or containers on this machine, and share its clock.")
+  boolean oneMachine;
 
   @Mixin NetworkOptions network = new NetworkOptions();
 

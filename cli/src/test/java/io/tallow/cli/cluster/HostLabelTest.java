@@ -3,14 +3,32 @@ package io.tallow.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.cli.server.NodeKind;
+import io.tallow.cli.server.ServerCommand;
 import io.tallow.wire.Address;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class HostLabelTest {
+  @ParameterizedTest
+  @CsvSource({"host-1, false", "host-2, true"})
+  void aCoordinatorIsToldIfSeveralLabelsShareItsMachine(String other, boolean isTold)
+      throws IOException {
+    var planner = new Planner(List.of(), 4000);
+    planner.add("coordinator-1", NodeKind.COORDINATOR, "host-1", 4000);
+    planner.add("disk-1", NodeKind.DISK, other, 4002);
+    var layout = new Layout(planner.nodes(), "", "", List.of(), 2048, List.of());
+
+    var arguments = NodeLauncher.arguments(layout, layout.node("coordinator-1"), Path.of("unused"));
+
+    assertThat(arguments.contains(ServerCommand.ONE_MACHINE)).isEqualTo(isTold);
+  }
+
   @Test
   void allOfAMachinesNodesTakeItsNewLabelAndKeepTheirNames() throws IOException {
     var planner = new Planner(List.of(), 4000);

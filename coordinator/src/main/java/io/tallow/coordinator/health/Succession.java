@@ -5,6 +5,8 @@ import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.model.Backoff;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.runtime.CoreTimes;
 import java.time.Duration;
@@ -145,13 +147,19 @@ public final class Succession {
   private boolean handOversHaveNotHelped() {
     long now = term.nanoTime();
     if (last.successor != null
-        && liveness.answersAs(last.successor)
+        && hasRunOn(last.successor)
         && startedAt - last.at >= 0
         && startedAt - last.at < QUICK_RETURN.toNanos()
         && now - startedAt < QUICK_RELAPSE.toNanos()) {
       stayUntil = now + STAY_AFTER_RELAPSE.toNanos();
     }
     return now - stayUntil < 0;
+  }
+
+  /** To a leader that is slow, a peer that runs may seem silent for a moment. */
+  private boolean hasRunOn(NodeIdentity peer) {
+    Probe.Reply reply = liveness.lastReply(peer.name());
+    return liveness.answersAs(peer) || (reply != null && reply.bootId() == peer.bootId());
   }
 
   private void check() {

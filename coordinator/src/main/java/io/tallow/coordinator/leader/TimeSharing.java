@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps telling the owners the leader's monotonic time while the archive runs or a backup needs a
+ * Keeps telling the owners the leader's steady time while the archive runs or a backup needs a
  * checkpoint, so that they can put their records on it (S26). Each reply is a <em>promise</em> to
  * do so for a few more seconds. Any time that all promises cover is a cut through the logs.
  *
@@ -27,6 +27,12 @@ import org.slf4j.LoggerFactory;
 final class TimeSharing {
   /** Over a period, an owner's bounds drift apart by up to 0.3% of it. */
   private static final Duration LEAST_PERIOD = Duration.ofMillis(250);
+
+  /**
+   * An owner's bounds drift apart faster until it has measured the clocks' rates. So the pauses
+   * begin at this part of a period, and double.
+   */
+  private static final int FIRST_PAUSES_IN_A_PERIOD = 128;
 
   private static final Duration PERIOD_FOR_EACH_OWNER = Duration.ofMillis(2);
 
@@ -46,6 +52,7 @@ final class TimeSharing {
     final long lease;
     ShareTime.@Nullable Echo echo;
     int answers;
+    int pausesInAPeriod = FIRST_PAUSES_IN_A_PERIOD;
     long promisedUntil = Long.MIN_VALUE;
 
     Owner(long lease) {
@@ -60,7 +67,7 @@ final class TimeSharing {
       if (!isCurrent()) {
         return;
       }
-      long now = term().nanoTime();
+      long now = now();
       long until = answers < TRIAL_CALLS ? now : now + PROMISE.plus(period()).toNanos();
       term()
           .call(
@@ -80,28 +87,29 @@ final class TimeSharing {
       if (!reply.fits()) {
         LoggerFactory.getLogger(TimeSharing.class)
             .warn(
-                "The monotonic clocks of {} and this node have not run at the same rate",
+                "The clocks of {} and this node have not run at the same rate",
                 state().leases().get(lease).node().name());
         end();
         return;
       }
-      echo = new ShareTime.Echo(reply.nanos(), term().nanoTime());
+      echo = new ShareTime.Echo(reply.nanos(), now());
       if (answers < TRIAL_CALLS) {
         answers++;
         call();
         return;
       }
-      if (promisedUntil < term().nanoTime()) {
+      if (promisedUntil < now()) {
         workspace.executor().signal(Context.CUTS);
       }
       promisedUntil = until;
-      term().schedule(period(), this::call);
+      term().schedule(period().dividedBy(pausesInAPeriod), this::call);
+      pausesInAPeriod = Math.max(1, pausesInAPeriod / 2);
     }
 
     /** Its writes would otherwise wait ever longer until the promise has run out. */
     void release() {
       if (isCurrent()) {
-        long now = term().nanoTime();
+        long now = now();
         var last = new ShareTime(lease, new LeaderTime(clock, now), now, null);
         term().call(state().addressOf(lease), last, CALL_LIMIT, (_, _) -> {});
       }
@@ -139,11 +147,13 @@ final class TimeSharing {
   }
 
   private @Nullable LeaderTime cutThrough(Collection<Long> leases) {
-    long now = term().nanoTime();
-    return clock != 0
-            && leases.stream()
-                .map(owners::get)
-                .allMatch(owner -> owner != null && now <= owner.promisedUntil)
+    if (clock == 0) {
+      return null;
+    }
+    long now = now();
+    return leases.stream()
+            .map(owners::get)
+            .allMatch(owner -> owner != null && now <= owner.promisedUntil)
         ? new LeaderTime(clock, now)
         : null;
   }
@@ -154,7 +164,7 @@ final class TimeSharing {
       callNewOwners();
     } else if (!isAwake && isWanted()) {
       isAwake = true;
-      term().soon(this::begin);
+      term().environment().loop().prepareSteadyClock().thenRun(() -> term().soon(this::begin));
     }
   }
 
@@ -219,6 +229,10 @@ final class TimeSharing {
 
   private ClusterState state() {
     return workspace.committed().cluster();
+  }
+
+  private long now() {
+    return term().environment().loop().steadyNanos();
   }
 
   private Term term() {

@@ -83,9 +83,7 @@ public final class Workspace implements Host<Task, Change> {
     ledger = copy.ledger();
     liveness = new Liveness(term.environment().loop(), state, config);
     fitness = new Fitness(liveness, state, config);
-    clock =
-        new ClusterClock(
-            term.environment().loop(), clocks, state, committed::time, config.self().host());
+    clock = new ClusterClock(term.environment().loop(), clocks, state, committed::time, config);
     context = new Context(state, ledger, liveness, fitness, clock, config, term.environment());
     context.takeCutsFrom(timeSharing::wishForCut);
     executor = new Executor<>(ledger, this, config.limits());

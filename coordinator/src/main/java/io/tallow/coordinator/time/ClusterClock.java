@@ -2,6 +2,7 @@ package io.tallow.coordinator.time;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.TopologyMemo;
 import io.tallow.model.ClusterTime;
@@ -50,7 +51,7 @@ public final class ClusterClock {
       HostClocks clocks,
       ClusterState state,
       Supplier<@Nullable ClusterTime> stored,
-      String ownHost) {
+      CoordinatorConfig config) {
     this.loop = loop;
     this.clocks = clocks;
     this.state = state;
@@ -60,7 +61,10 @@ public final class ClusterClock {
     isOnOneHost =
         new TopologyMemo<>(
             state,
-            () -> state.nodes().stream().allMatch(node -> node.identity().host().equals(ownHost)));
+            () ->
+                config.onOneMachine()
+                    || state.nodes().stream()
+                        .allMatch(node -> node.identity().host().equals(config.self().host())));
   }
 
   /** Returns the time for the leader's own decisions, whose entries store it with them. */
@@ -68,8 +72,13 @@ public final class ClusterClock {
     long now = loop.nanoTime();
     ClusterTime last = time.after(now - readAt);
     readAt = now;
+    ClusterTime before = last.isKnown() ? null : stored();
     if (!hasTables()) {
       clocks.forgetReached();
+    } else if (before != null) {
+      // After a blackout nobody remembers the time, which had run on since it was last stored.
+      boolean isForgotten = clocks.followedTime() == Probe.UNKNOWN_TIME;
+      clocks.noteReached(before.nanos() + (isForgotten ? STORING_PERIOD.toNanos() : 0));
     }
     long agreed = isOnOneHost.get() ? Probe.UNKNOWN_TIME : clocks.amongHosts().earliest();
     time = isOnOneHost.get() ? alone(last, now) : amongHosts(last, agreed);

@@ -445,7 +445,11 @@ public abstract class WriteDelivery<R> extends Steps<R> {
 
     private void send(long wantedAt) {
       OwnerClocks.Clock clock = links.clocks().of(node);
-      notAfter = clock.translate(deadline.nanoTime());
+      if (!clock.isKnownAt(loop.nanoTime())) {
+        askForReading(clock, wantedAt);
+        return;
+      }
+      notAfter = clock.atLeast(deadline.nanoTime());
       List<Batch> content = new ArrayList<>(carried.size());
       for (Part part : carried) {
         RegionBatch batch = part.batch;
@@ -466,9 +470,30 @@ public abstract class WriteDelivery<R> extends Steps<R> {
       int millis = (int) left.toMillis();
       long transit = LEAST_TRANSIT_NANOS + 2 * Math.max(longestTry, clock.roundTrip());
       Caller caller = new Caller(job.tenant(), job.id(), millis, millis);
-      Write write = new Write(content, caller, notAfter, clock.translate(wantedAt + transit), null);
+      Write write = new Write(content, caller, notAfter, clock.estimate(wantedAt + transit), null);
       reply = links.network().call(node.address(), write, left);
       after(reply, written -> answered(written, clock, wantedAt), this::failed);
+    }
+
+    private void askForReading(OwnerClocks.Clock clock, long wantedAt) {
+      notAfter = OwnerClocks.PAST;
+      var question =
+          new Write(List.of(), new Caller(job.tenant(), job.id(), 0, 0), notAfter, notAfter, null);
+      reply = links.network().call(node.address(), question, deadline.remaining());
+      after(reply, written -> heardReading(written, clock, wantedAt), this::failed);
+    }
+
+    private void heardReading(Written written, OwnerClocks.Clock clock, long wantedAt) {
+      if (written.clock() == null) {
+        returnCredit();
+        carried.forEach(part -> take(part, Outcome.NOT_SERVING));
+        return;
+      }
+      long now = loop.nanoTime();
+      // Rows take longer than this question on a narrow link.
+      clock.heard(written.clock(), now, Math.max(now - wantedAt, clock.roundTrip()));
+      withdraw();
+      advance();
     }
 
     private void answered(Written written, OwnerClocks.Clock clock, long wantedAt) {
@@ -506,7 +531,7 @@ public abstract class WriteDelivery<R> extends Steps<R> {
       if (cause instanceof CallFailure) {
         job.waitedForOwner();
       }
-      // A try that left without a reading of the owner's clock is always refused.
+      // A question for the owner's clock carries no rows.
       boolean harmless =
           notAfter == OwnerClocks.PAST
               || (cause instanceof CallFailure lost && !lost.mayBeDelivered());

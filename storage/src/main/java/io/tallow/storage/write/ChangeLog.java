@@ -62,7 +62,7 @@ public final class ChangeLog {
   public CompletableFuture<Outcome> append(List<Item> items) {
     List<LogRecord> records = new ArrayList<>(items.size());
     long index = stamp.index();
-    LeaderClock.Mark mark = clock.mark(loop.nanoTime());
+    LeaderClock.Mark mark = clock.isShared() ? clock.mark(loop.steadyNanos()) : null;
     LeaderTime time = mark == null ? null : mark.time();
     for (Item item : items) {
       RegionSpec spec = item.region().spec();

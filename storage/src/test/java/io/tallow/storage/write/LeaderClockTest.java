@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The simulator's monotonic clocks all agree, so this is where they do not. */
 final class LeaderClockTest {
   private static final long MILLI = 1_000_000;
   private static final long OFFSET = -77_000_000 * MILLI;
@@ -18,7 +17,7 @@ final class LeaderClockTest {
   private final LeaderClock clock = new LeaderClock();
 
   @ParameterizedTest
-  @ValueSource(doubles = {0.99901, 1, 1.00099})
+  @ValueSource(doubles = {0.82, 0.92, 0.99, 0.99901, 1, 1.00099, 1.01, 1.08, 1.22})
   void aRecordsTimeLiesBetweenItsLoggingAndTheEndOfItsWait(double rate) {
     var random = new SplittableRandom(1);
     ShareTime.Echo echo = null;
@@ -44,7 +43,7 @@ final class LeaderClockTest {
 
   @Test
   void waitsEndWithThePromise() {
-    share(7, 0, 0);
+    measureRate();
     assertThat(clock.mark(OFFSET + 2000 * MILLI).holdNanos()).isBetween(4 * MILLI, 6 * MILLI);
     assertThat(clock.mark(OFFSET + 4010 * MILLI).holdNanos()).isZero();
   }
@@ -64,9 +63,19 @@ final class LeaderClockTest {
   @ParameterizedTest
   @ValueSource(longs = {240, 260})
   void anotherRateShowsUntilTheNextSpell(long millis) {
-    assertThat(share(7, 0, 0)).isTrue();
+    measureRate();
     assertThat(share(7, 250 * MILLI, millis * MILLI)).isFalse();
     assertThat(share(8, 500 * MILLI, 2 * millis * MILLI)).isTrue();
+  }
+
+  /** Calls for some seconds, until the time 0. Each answer takes half a millisecond. */
+  private void measureRate() {
+    ShareTime.Echo echo = null;
+    for (long time = -5000 * MILLI; time <= 0; time += 250 * MILLI) {
+      var call = new ShareTime(1, new LeaderTime(7, time), time + 4000 * MILLI, echo);
+      assertThat(clock.hear(call, OFFSET + time).fits()).isTrue();
+      echo = new ShareTime.Echo(OFFSET + time, time + MILLI / 2);
+    }
   }
 
   /** A call that takes no time, with an echo that took half a millisecond. */

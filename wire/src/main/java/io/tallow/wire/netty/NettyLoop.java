@@ -38,6 +38,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   private final EventLoop eventLoop;
   final LoopBuffers buffers;
+  private @Nullable CompletableFuture<?> steadyClock;
   private final RandomGenerator random = new SplittableRandom();
 
   private final OtherLoad otherLoad = new OtherLoad(Pools.WORKER_TIME);
@@ -126,6 +127,19 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public long nanoTime() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long steadyNanos() {
+    return SteadyClock.nanos();
+  }
+
+  @Override
+  public CompletableFuture<?> prepareSteadyClock() {
+    if (steadyClock == null) {
+      steadyClock = offload(SteadyClock::nanos);
+    }
+    return steadyClock;
   }
 
   @Override

@@ -1,14 +1,15 @@
 package io.tallow.wire.runtime;
 
-/** All that is assumed of two monotonic clocks: their rates differ by 0.1% at most (S9, S26). */
+/** All that is assumed of the rates of two hosts' clocks. */
 public final class ClockRates {
-  /** Twice the most by which ntpd slews a clock. */
-  private static final int NANOS_PER_NANO_OF_DRIFT = 1000;
+  /**
+   * The share by which one {@linkplain Loop#nanoTime monotonic clock} may be slower than another
+   * (S9). Linux lets a time daemon slew each by a tenth, and chrony uses a twelfth by default.
+   */
+  public static final double MOST_SLEW = 0.2;
+
+  /** The same for {@linkplain Loop#steadyNanos steady clocks}: ten times a poor oscillator's. */
+  public static final double MOST_DRIFT = 0.001;
 
   private ClockRates() {}
-
-  /** The most by which another clock can gain or lose while this one runs for so long. */
-  public static long driftIn(long nanos) {
-    return nanos / NANOS_PER_NANO_OF_DRIFT;
-  }
 }

@@ -37,6 +37,18 @@ public interface Loop extends Executor {
   /** Returns monotonic time. It decides when to try something, never what is right. */
   long nanoTime();
 
+  /** Returns monotonic time that no time daemon slews. It has another origin, and no timers. */
+  default long steadyNanos() {
+    return nanoTime();
+  }
+
+  /**
+   * Completes once {@link #steadyNanos} is quick. Its first call would otherwise stall the loop.
+   */
+  default CompletableFuture<?> prepareSteadyClock() {
+    return CompletableFuture.completedFuture(0L);
+  }
+
   /** Returns nanoseconds since 1970. It can jump. */
   long wallNanos();
 

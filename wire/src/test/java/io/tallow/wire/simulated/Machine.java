@@ -20,6 +20,8 @@ public final class Machine {
   long handOvers;
   long clockOffsetNanos;
   long maxDiskNanos = 2_000_000;
+  final SimulatedClock monotonic = new SimulatedClock();
+  final SimulatedClock steady = new SimulatedClock();
 
   Machine(World world, Address address) {
     this.world = world;
@@ -142,6 +144,16 @@ public final class Machine {
 
   public void shiftWallClock(Duration offset) {
     clockOffsetNanos = offset.toNanos();
+  }
+
+  /** Runs the wall clock, the monotonic one and the timers at a rate, as a time daemon does. */
+  public void slew(double rate) {
+    monotonic.setRate(rate, world.nanoTime());
+  }
+
+  /** Sets the rate of the clock that no time daemon slews. */
+  public void setSteadyRate(double rate) {
+    steady.setRate(rate, world.nanoTime());
   }
 
   /** Sets the longest that blocking work takes. */

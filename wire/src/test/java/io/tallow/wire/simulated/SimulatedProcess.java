@@ -131,29 +131,63 @@ final class SimulatedProcess implements Loop, Network {
   }
 
   private Timer after(Duration delay, Runnable task) {
-    // The task may be held by a pause when it is cancelled.
-    boolean[] cancelled = {false};
-    Runnable unlessCancelled =
-        () -> {
-          if (!cancelled[0]) {
-            task.run();
-          }
-        };
-    Timer event = world.at(nanoTime() + delay.toNanos(), () -> run(unlessCancelled));
-    return () -> {
-      cancelled[0] = true;
+    return new Alarm(nanoTime() + delay.toNanos(), task);
+  }
+
+  private final class Alarm implements Timer {
+    private final long due;
+    private final Runnable task;
+    private Timer event;
+
+    /** The task may be held by a pause when it is cancelled. */
+    private boolean cancelled;
+
+    Alarm(long due, Runnable task) {
+      this.due = due;
+      this.task = task;
+      set();
+    }
+
+    private void set() {
+      long wait = machine.monotonic.timeFor(due - nanoTime());
+      event = world.at(world.taskTime() + wait, this::ring);
+    }
+
+    /** The clock may have slowed down meanwhile. */
+    private void ring() {
+      if (nanoTime() < due) {
+        set();
+        return;
+      }
+      run(() -> {
+        if (!cancelled) {
+          task.run();
+        }
+      });
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
       event.cancel();
-    };
+    }
   }
 
   @Override
   public long nanoTime() {
-    return world.taskTime();
+    return world.taskTime() + machine.monotonic.leadAt(world.taskTime());
+  }
+
+  @Override
+  public long steadyNanos() {
+    return world.taskTime() + machine.steady.leadAt(world.taskTime());
   }
 
   @Override
   public long wallNanos() {
-    return world.wallNanos() + machine.clockOffsetNanos;
+    return world.wallNanos()
+        + machine.clockOffsetNanos
+        + machine.monotonic.leadAt(world.taskTime());
   }
 
   @Override

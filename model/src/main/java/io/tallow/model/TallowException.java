@@ -17,13 +17,7 @@ public final class TallowException extends RuntimeException {
   }
 
   private TallowException(ErrorCode code, String message, boolean withoutEffect) {
-    super(
-        message.length() > LONGEST_MESSAGE
-            ? message.substring(0, LONGEST_MESSAGE) + "..."
-            : message,
-        null,
-        false,
-        false);
+    super(Excerpts.of(message, LONGEST_MESSAGE), null, false, false);
     this.code = code;
     this.withoutEffect = withoutEffect;
   }

@@ -1,5 +1,6 @@
 package io.tallow.transfer;
 
+import io.tallow.model.Excerpts;
 import java.io.IOException;
 
 /** A file that cannot be read or written as asked. The message says where, and what to do. */
@@ -16,7 +17,7 @@ final class TransferException extends IOException {
 
   /** A value from a file, short and free of control characters, for a message. */
   static String quote(String value) {
-    String shown = value.length() > 60 ? value.substring(0, 60) + "..." : value;
+    String shown = Excerpts.of(value, 60);
     return "'" + shown.replaceAll("\\p{Cc}", "?") + "'";
   }
 }

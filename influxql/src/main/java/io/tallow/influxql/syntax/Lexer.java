@@ -1,6 +1,7 @@
 package io.tallow.influxql.syntax;
 
 import io.tallow.influxql.syntax.Token.Kind;
+import io.tallow.model.Excerpts;
 import io.tallow.model.TallowException;
 import io.tallow.model.draft.Checks;
 import io.tallow.model.expression.Expression.Constant;
@@ -92,11 +93,7 @@ final class Lexer {
     Token token = peek();
     String found = token.kind() == Kind.END ? "EOF" : token.text();
     return errorAt(
-        token.start(),
-        "found "
-            + found.substring(0, Math.min(found.length(), LONGEST_SHOWN))
-            + ", expected "
-            + expected);
+        token.start(), "found " + Excerpts.start(found, LONGEST_SHOWN) + ", expected " + expected);
   }
 
   private TallowException errorAt(int offset, String message) {

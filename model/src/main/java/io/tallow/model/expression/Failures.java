@@ -1,6 +1,7 @@
 package io.tallow.model.expression;
 
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Excerpts;
 import io.tallow.model.TallowException;
 
 /** The errors that evaluation raises, worded as PostgreSQL words them. */
@@ -50,7 +51,7 @@ final class Failures {
   }
 
   static String shortened(String text) {
-    return text.length() > 100 ? text.substring(0, 100) + "..." : text;
+    return Excerpts.of(text, 100);
   }
 
   private static boolean isTemporal(ValueType type) {

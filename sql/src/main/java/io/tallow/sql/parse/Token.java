@@ -1,5 +1,6 @@
 package io.tallow.sql.parse;
 
+import io.tallow.model.Excerpts;
 import io.tallow.model.TallowException;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
@@ -80,7 +81,7 @@ record Token(Kind kind, String text, int start) {
   }
 
   TallowException unexpected() {
-    String shown = text.length() > 60 ? text.substring(0, 60) + "..." : text;
+    String shown = Excerpts.of(text, 60);
     // Users of InfluxQL and PromQL write durations so.
     boolean duration = kind == Kind.NUMBER && text.matches("\\d+(ms|[smhdw])");
     String hint = duration ? "; write a duration as in INTERVAL '1 hour'" : "";

@@ -48,8 +48,7 @@ final class RollupBinder {
         new View(view.query(), view.zone(), view.outputs(), view.sources(), true, true),
         plain.sourceIds(),
         query.encodeWithinLimit(),
-        table.visibleColumns().stream()
-            .filter(each -> view.uses(table.name(), each.id()))
-            .toList());
+        table.visibleColumns().stream().filter(each -> view.uses(table.name(), each.id())).toList(),
+        plain.tagOutputs());
   }
 }

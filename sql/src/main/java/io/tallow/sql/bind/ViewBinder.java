@@ -163,7 +163,8 @@ public abstract sealed class ViewBinder {
             defining.typesAsDeclared),
         defining.reads.values().stream().map(read -> read.table().id()).toList(),
         null,
-        null);
+        null,
+        TagOutputs.namesIn(rows));
   }
 
   static Relation use(Scope scope, Tables.Viewed viewed) {

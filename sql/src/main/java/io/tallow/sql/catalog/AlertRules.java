@@ -37,8 +37,15 @@ final class AlertRules {
 
   private AlertRules() {}
 
-  /** The query has been bound as a view's would be. */
-  static Alert.Rule of(Definition.CreateAlert create, View bound, List<TableSchema> sources) {
+  /**
+   * The query has been bound as a view's would be. Without KEY, a column counts as a tag if it
+   * shows one or is named like one.
+   */
+  static Alert.Rule of(
+      Definition.CreateAlert create,
+      View bound,
+      List<TableSchema> sources,
+      List<String> tagOutputs) {
     long every = Options.length("EVERY", create.every());
     long lasting = create.lasting() == null ? 0 : Options.length("FOR", create.lasting());
     if (every < SHORTEST_PERIOD || every > LONGEST) {
@@ -59,7 +66,9 @@ final class AlertRules {
         create.key() == null
             ? bound.outputs().stream()
                 .filter(column ->
-                    column.type().equals(ValueType.TEXT.sqlName()) || tags.contains(column.name()))
+                    column.type().equals(ValueType.TEXT.sqlName())
+                        || tagOutputs.contains(column.name())
+                        || tags.contains(column.name()))
                 .map(View.Output::name)
                 .toList()
             : create.key().stream().map(name -> column(bound, name)).distinct().toList();

@@ -228,7 +228,7 @@ public final class SchemaChanges {
         yield new SchemaChange.CreateAlert(
             database,
             create.name().name().text(),
-            AlertRules.of(create, bound, sources),
+            AlertRules.of(create, bound, sources, view.tagOutputs()),
             create.orReplace());
       }
       case Definition.AlterAlert(TableName alert, boolean paused) ->

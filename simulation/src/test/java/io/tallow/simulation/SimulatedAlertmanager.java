@@ -1,5 +1,7 @@
 package io.tallow.simulation;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.gateway.alerts.Alertmanager;
 import io.tallow.gateway.alerts.Alerts;
 import io.tallow.gateway.routing.Router;
@@ -58,6 +60,14 @@ final class SimulatedAlertmanager {
   /** How far its clock is ahead of the true time. */
   Duration skew = Duration.ZERO;
 
+  /** A request with more notices than this arrives, but only after its sender has given up. */
+  int mostNoticesInTime = Integer.MAX_VALUE;
+
+  /** What gateways that start from now on have for their alarms, and for their alerts' queries. */
+  long memoryBytes = 128 << 20;
+
+  long queryMemoryBytes = 1 << 30;
+
   private final List<Runnable> late = new ArrayList<>();
 
   SimulatedAlertmanager(World world) {
@@ -70,8 +80,8 @@ final class SimulatedAlertmanager {
         new Alerts(
             router,
             new SqlEngine(SqlLimits.DEFAULT),
-            TextClient.newBackends(world, router),
-            new MemoryBudget("alarms", 128 << 20, ErrorCode.LIMIT_EXCEEDED),
+            TextClient.newBackends(world, router, queryMemoryBytes),
+            new MemoryBudget("alarms", memoryBytes, ErrorCode.LIMIT_EXCEEDED),
             List.of(seenFrom(gateway)),
             cluster);
   }
@@ -86,11 +96,13 @@ final class SimulatedAlertmanager {
           return CompletableFuture.failedFuture(new IOException("request timed out"));
         }
         return answer(
-            gateway,
-            () -> {
-              JSON.readTree(alerts).forEach(alarm -> take(alarm, gateway.address().toString()));
-              return date();
-            });
+                gateway,
+                () -> {
+                  JsonNode notices = JSON.readTree(alerts);
+                  notices.forEach(alarm -> take(alarm, gateway.address().toString()));
+                  return notices.size();
+                })
+            .thenCompose(count -> count <= mostNoticesInTime ? completedFuture(date()) : timeOut());
       }
 
       @Override
@@ -111,6 +123,13 @@ final class SimulatedAlertmanager {
             reply.complete(work.get());
           }
         });
+    return reply;
+  }
+
+  private CompletableFuture<Instant> timeOut() {
+    var reply = new CompletableFuture<Instant>();
+    world.schedule(
+        Duration.ofSeconds(3), () -> reply.completeExceptionally(new IOException("timed out")));
     return reply;
   }
 

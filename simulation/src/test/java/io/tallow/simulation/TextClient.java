@@ -289,16 +289,20 @@ final class TextClient {
     return fronts.computeIfAbsent(router, _ -> newFront(world, router));
   }
 
-  static Backends newBackends(World world, Router router) {
-    return newFront(world, router).backends();
+  static Backends newBackends(World world, Router router, long memoryBytes) {
+    return newFront(world, router, memoryBytes).backends();
   }
 
   private static Front newFront(World world, Router router) {
+    return newFront(world, router, 1 << 30);
+  }
+
+  private static Front newFront(World world, Router router, long memoryBytes) {
     var door = new Door(router.loop(), 2);
     var writer = new Writer(router, door, 64 << 20);
     var tokens = new Authenticator(router.mirror(), ROOT);
     Loop loop = router.loop();
-    var memory = new MemoryBudget("memory", 1 << 30, ErrorCode.LIMIT_EXCEEDED);
+    var memory = new MemoryBudget("memory", memoryBytes, ErrorCode.LIMIT_EXCEEDED);
     var resources =
         new Resources(door, new SharedLoop(loop), new SharedWorkers(loop, 2), memory, memory);
     var statements = new Statements(router, new Latencies(router), Duration.ofDays(1));

@@ -307,7 +307,10 @@ public final class SqlEngine {
       List<Argument> arguments,
       @Nullable String idempotencyKey) {
     return switch (Modifications.withUniqueIndexes(session, statement)) {
-      case Query query -> run(Context.running(session, arguments), query);
+      case Query query -> {
+        long now = session.clock() == null ? Context.clock(session) : session.clock().now();
+        yield run(Context.running(session, arguments, now), query);
+      }
       case Statement.Explain explain ->
           queries.explain(Context.running(session, arguments), explain);
       case Statement.Insert insert -> {

@@ -2,6 +2,7 @@ package io.tallow.cli.admin;
 
 import io.tallow.wire.Operation;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,25 @@ public final class RestoreCommand implements Callable<Integer> {
         folder,
         "ttl",
         choice);
+    listPausedAlerts();
     return 0;
+  }
+
+  /** A copy's alerts start paused, and nothing is watched until somebody resumes them. */
+  private void listPausedAlerts() {
+    try {
+      String query =
+          "SELECT database, name FROM system.alerts WHERE state = 'paused' ORDER BY 1, 2";
+      for (List<Object> alert : api.gateway.client().execute(null, query).rows()) {
+        if (scope.all || alert.getFirst().equals(scope.database)) {
+          System.out.printf(
+              "alert %s of %s is paused; start it with ALTER ALERT ... RESUME%n",
+              alert.getLast(), alert.getFirst());
+        }
+      }
+    } catch (IOException unlisted) {
+      System.err.println(
+          "restored alerts may be paused; see system.alerts: " + unlisted.getMessage());
+    }
   }
 }

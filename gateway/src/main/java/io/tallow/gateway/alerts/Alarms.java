@@ -1,33 +1,42 @@
 package io.tallow.gateway.alerts;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.naturalOrder;
+import static java.util.Comparator.nullsFirst;
 
+import io.tallow.gateway.alerts.History.State;
 import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.wire.AlertRequest.AlarmState;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One alert's alarms on one gateway (S31). Only a run that has read its whole result can end an
- * alarm. Alertmanager is told to keep each one long past its next repeat, so silence ends none.
+ * One alert's alarms on one gateway (S31). A firing alarm whose row is missing is <em>held</em>
+ * until a {@link Review} refutes it, or for {@link #HOLD_NANOS} of whole results. Alertmanager is
+ * told to keep each one long past its next repeat, so silence ends none.
  */
 final class Alarms {
-  /** After an outage, collectors need a moment to fill the window that a query reads. */
-  static final long HOLD_NANOS = Duration.ofSeconds(30).toNanos();
+  /** How long collectors may withhold rows, past a query's window. */
+  static final long HOLD_NANOS = Duration.ofMinutes(5).toNanos();
+
+  /**
+   * How long a pending alarm outlasts its row after an outage. A hold would join the spikes that
+   * FOR is there to ignore.
+   */
+  static final long CATCH_UP_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** An Alertmanager forgets its alarms when it restarts. */
   static final long REPEAT_NANOS = Duration.ofSeconds(15).toNanos();
@@ -43,34 +52,62 @@ final class Alarms {
 
   private static final int BYTES_OF_AN_ALARM = 512;
 
+  /** A result of so few rows has a share of its own, so that no storm can hide its alarms. */
+  private static final int FEW_ROWS = 100;
+
   /**
    * What alarms need of their gateway.
    *
    * @param life how long an Alertmanager keeps one that is not repeated
-   * @param memory opens a reservation for one alarm
-   * @param history takes an entry, or says that it has no room
+   * @param history takes an entry, or says that it must be offered again
    */
   record Setting(
       Loop loop,
       Notifier notifier,
       Duration life,
-      Supplier<Reservation> memory,
+      MemoryBudget memory,
       Predicate<History.Entry> history) {}
+
+  /**
+   * One run of the query.
+   *
+   * @param time the moment for which it was planned, which the history gives
+   * @param began in monotonic time
+   */
+  record Run(long time, long began, Sighting sighting) {}
 
   private final class Alarm {
     final String key;
-    final Reservation memory = setting.memory().get();
-    String details = "{}";
+    final Reservation memory;
+    String details;
     long since;
-    History.State state = History.State.PENDING;
+    State state = State.PENDING;
 
-    /** Whether a fault has come since its row was last seen. */
-    boolean doubted;
+    /** When it got its state, by the clock and in monotonic time. */
+    long changed;
 
-    /** In monotonic time, while its row is missing. */
+    long changedAt = now();
+
+    /** In monotonic time. Alertmanager counts its {@code group_wait} from this. */
+    long firedAt;
+
+    /** The latest run that is known to have had its row, on any gateway. */
+    @Nullable Sighting sighting;
+
+    /** In monotonic time, since clocks jump: the start of the latest run here that had its row. */
+    @Nullable Long foundAt;
+
+    /** In monotonic time: when a review last looked for its missing row. */
+    @Nullable Long reviewedAt;
+
+    /** On the clock of holds, while its row is missing. */
     @Nullable Long missingSince;
 
-    long endedAt;
+    boolean isRefuted;
+
+    /** Whether another gateway has set out to end it since its row was last seen. */
+    boolean isEndedElsewhere;
+
     @Nullable Long recordedAt;
     History.@Nullable Entry latestEntry;
     @Nullable Notice notice;
@@ -80,30 +117,38 @@ final class Alarms {
 
     BitSet resolved = new BitSet(0);
 
-    /** One from the history has been raised by another gateway. */
-    boolean isInherited;
-
-    /** In monotonic time, since clocks jump: the start of the latest run that had its row. */
-    @Nullable Long foundAt;
+    /** Whether an Alertmanager has listed it. */
+    boolean isAdopted;
 
     /** In monotonic time: until when a resolution that is still on its way may end it. */
     long exposedUntil = now();
 
-    /** Whether another gateway has set out to end it since its row was last seen. */
-    boolean isEndedElsewhere;
-
-    Alarm(String key, long since) {
+    Alarm(String key, String details, long since, String share) {
       this.key = key;
+      this.details = details;
       this.since = since;
+      changed = since;
+      memory = setting.memory().open(share);
+      memory.charge(bytesWith(details));
     }
 
-    void describe(String text) {
-      memory.growTo(BYTES_OF_AN_ALARM + 2L * (key.length() + text.length()));
-      details = text;
+    long bytesWith(String text) {
+      return BYTES_OF_AN_ALARM + 2L * (key.length() + text.length());
     }
 
     boolean isRaised() {
-      return isInherited || setting.notifier().anyHas(raised);
+      return isAdopted || setting.notifier().anyHas(raised);
+    }
+
+    boolean isHeld() {
+      return state == State.FIRING && missingSince != null && !isRefuted && !isEndedElsewhere;
+    }
+
+    void become(State next, long time) {
+      state = next;
+      changed = time;
+      changedAt = now();
+      recordedAt = null;
     }
   }
 
@@ -116,8 +161,8 @@ final class Alarms {
   /** In monotonic time: when the last resolution that any gateway may have sent is past. */
   private long resolutionsLandBy;
 
-  /** In monotonic time: the first of the latest runs that have all succeeded. */
-  private @Nullable Long steadySince;
+  /** The clock of holds, which runs only while results are whole and writes succeed. */
+  private long steadyNanos;
 
   Alarms(Setting setting, String database, String alert) {
     this.setting = setting;
@@ -128,28 +173,30 @@ final class Alarms {
   }
 
   /**
-   * Takes rows that a run has found: their details by their keys. If some have no room, it throws
-   * after it has taken the others.
+   * Takes rows that a run has found: their details by their keys. Gives the refusal if some have no
+   * room.
    */
-  void found(Map<String, String> rows, long time, long began, long forNanos) {
+  @Nullable TallowException found(Map<String, String> rows, Run run, long forNanos) {
     TallowException refusal = null;
     for (Map.Entry<String, String> row : rows.entrySet()) {
       try {
-        found(row.getKey(), row.getValue(), time, began, forNanos);
+        found(
+            alarmOf(row.getKey(), row.getValue(), run.time, rows.size()),
+            row.getValue(),
+            run,
+            forNanos);
       } catch (TallowException full) {
         refusal = full;
       }
     }
-    if (refusal != null) {
-      throw refusal;
-    }
+    return refusal;
   }
 
-  private void found(String key, String details, long time, long began, long forNanos) {
+  private Alarm alarmOf(String key, String details, long time, int rows) {
     Alarm alarm = byKey.get(key);
-    if (alarm != null && alarm.state == History.State.RESOLVED) {
+    if (alarm != null && alarm.state == State.RESOLVED) {
       if (setting.notifier().anyHas(alarm.resolved)) {
-        settle(alarm);
+        var _ = settle(alarm);
         forget(alarm);
         byKey.remove(key);
         alarm = null;
@@ -159,50 +206,155 @@ final class Alarms {
       }
     }
     if (alarm == null) {
-      alarm = admit(key, details, time);
+      try {
+        alarm = new Alarm(key, details, time, database);
+      } catch (TallowException full) {
+        if (rows > FEW_ROWS) {
+          throw full;
+        }
+        alarm = new Alarm(key, details, time, database + " (few)");
+      }
+      byKey.put(key, alarm);
     }
-    alarm.doubted = false;
-    alarm.missingSince = null;
-    alarm.foundAt = began;
-    alarm.exposedUntil = alarm.isEndedElsewhere ? resolutionsLandBy : alarm.exposedUntil;
-    alarm.isEndedElsewhere = false;
-    alarm.since = Math.min(alarm.since, time);
-    alarm.describe(details);
-    if (alarm.state == History.State.PENDING && (forNanos == 0 || time - alarm.since >= forNanos)) {
-      raise(alarm, time);
-    } else if (alarm.state == History.State.FIRING && alarm.notice == null) {
-      sendFiring(alarm, time, true);
-    }
-    if (alarm.recordedAt == null || now() - alarm.recordedAt > History.RENEWAL.toNanos()) {
-      record(alarm, alarm.state, time);
-    }
-  }
-
-  private Alarm admit(String key, String details, long since) {
-    var alarm = new Alarm(key, since);
-    alarm.describe(details);
-    byKey.put(key, alarm);
     return alarm;
   }
 
+  private void found(Alarm alarm, String details, Run run, long forNanos) {
+    alarm.sighting = run.sighting;
+    alarm.foundAt = run.began;
+    alarm.reviewedAt = null;
+    alarm.missingSince = null;
+    alarm.isRefuted = false;
+    alarm.exposedUntil = alarm.isEndedElsewhere ? resolutionsLandBy : alarm.exposedUntil;
+    alarm.isEndedElsewhere = false;
+    alarm.since = Math.min(alarm.since, run.time);
+    try {
+      alarm.memory.growTo(alarm.bytesWith(details));
+      alarm.details = details;
+    } finally {
+      if (alarm.state == State.PENDING && run.time - alarm.since >= forNanos) {
+        raise(alarm, run.time);
+      } else if (alarm.state == State.FIRING && alarm.notice == null) {
+        sendFiring(alarm, true);
+      }
+    }
+  }
+
   private void raise(Alarm alarm, long time) {
-    alarm.state = History.State.FIRING;
-    alarm.recordedAt = null;
+    alarm.firedAt = alarm.state == State.PENDING ? now() : alarm.firedAt;
+    alarm.become(State.FIRING, time);
     alarm.exposedUntil = resolutionsLandBy;
-    sendFiring(alarm, time, true);
+    sendFiring(alarm, true);
   }
 
-  /** The keys of the alarms that a result would end. */
-  List<String> keysNotIn(Set<String> found) {
-    return byKey.keySet().stream().filter(key -> !found.contains(key)).toList();
+  boolean has(String key) {
+    return byKey.containsKey(key);
   }
 
-  /** The latest entry of one of these alarms that is still open, if there is one. */
-  Optional<History.Entry> entryOfAny(List<String> keys) {
-    return withKeys(keys)
-        .filter(alarm -> alarm.state != History.State.RESOLVED)
+  /** Gives a found alarm the start that it had before a restart, so that its FOR goes on. */
+  void takeStart(History.Entry earlier) {
+    Alarm alarm = byKey.get(earlier.key());
+    if (alarm == null || alarm.state == State.RESOLVED) {
+      return;
+    }
+    alarm.since = Math.min(alarm.since, earlier.since());
+    if (alarm.state == State.PENDING
+        && earlier.state() == State.FIRING
+        && alarm.missingSince == null) {
+      raise(alarm, alarm.changed);
+    }
+  }
+
+  /** Lets the holds run on. */
+  void passSteadily(long nanos) {
+    steadyNanos += nanos;
+  }
+
+  /** Takes the keys of a whole result. Gives whether it lacks an alarm that has fired. */
+  boolean lackAllBut(Set<String> found, boolean keepsPending, long time) {
+    byKey
+        .values()
+        .removeIf(alarm -> {
+          if (found.contains(alarm.key)) {
+            return false;
+          }
+          alarm.missingSince = alarm.missingSince == null ? steadyNanos : alarm.missingSince;
+          boolean isCleared = alarm.state == State.PENDING && !keepsPending;
+          if (isCleared && alarm.latestEntry != null) {
+            alarm.become(State.CLEARED, time);
+            record(alarm, time);
+          }
+          if (isCleared) {
+            forget(alarm);
+          }
+          return isCleared;
+        });
+    return missing().anyMatch(alarm -> alarm.state != State.PENDING);
+  }
+
+  private Stream<Alarm> missing() {
+    return byKey.values().stream().filter(alarm -> alarm.missingSince != null);
+  }
+
+  /**
+   * The keys of the held alarms, by the runs that last found them. Those that have waited longest
+   * for a review come first.
+   */
+  Map<Sighting, List<String>> held() {
+    Map<Sighting, List<String>> keys = new LinkedHashMap<>();
+    missing()
+        .filter(alarm -> alarm.isHeld() && alarm.sighting != null)
+        .sorted(comparing(alarm -> alarm.reviewedAt, nullsFirst(naturalOrder())))
+        .forEach(
+            alarm -> keys.computeIfAbsent(alarm.sighting, _ -> new ArrayList<>()).add(alarm.key));
+    return keys;
+  }
+
+  void noteReview(List<String> keys) {
+    long now = now();
+    withKeys(keys).forEach(alarm -> alarm.reviewedAt = now);
+  }
+
+  boolean holdsAny() {
+    return byKey.values().stream().anyMatch(Alarm::isHeld);
+  }
+
+  /** Says that today's rows lack these keys even at the time of that run. */
+  void refute(Sighting earlier, List<String> keys) {
+    withKeys(keys).forEach(alarm -> alarm.isRefuted |= earlier.equals(alarm.sighting));
+  }
+
+  /** For a query whose result time alone cannot change. */
+  void refuteUnsighted() {
+    missing().forEach(alarm -> alarm.isRefuted |= alarm.sighting == null);
+  }
+
+  /** The latest entry of a held alarm, if there is one. */
+  Optional<History.Entry> entryOfAnyHeld() {
+    return missing()
+        .filter(Alarm::isHeld)
         .flatMap(alarm -> Stream.ofNullable(alarm.latestEntry))
         .findFirst();
+  }
+
+  /** The keys of the alarms that may end, as many as one message should carry. */
+  List<String> due(boolean mayEndHolds) {
+    return missing()
+        .filter(alarm -> isDue(alarm) && (mayEndHolds || !alarm.isHeld()))
+        .map(alarm -> alarm.key)
+        .limit(Findings.MOST_ALARMS)
+        .toList();
+  }
+
+  private boolean isDue(Alarm alarm) {
+    return alarm.missingSince != null
+        && alarm.state != State.PENDING
+        && (!alarm.isHeld() || steadyNanos - alarm.missingSince >= HOLD_NANOS);
+  }
+
+  /** Ends these alarms, apart from those that a run has found meanwhile. */
+  void end(List<String> keys, long time) {
+    withKeys(keys).filter(this::isDue).forEach(alarm -> resolve(alarm, time));
   }
 
   /**
@@ -227,98 +379,71 @@ final class Alarms {
     return keys.stream().flatMap(key -> Stream.ofNullable(byKey.get(key)));
   }
 
-  /** Takes the keys of a whole result that is fresh, and ends the alarms that it lacks. */
-  void endAllBut(Set<String> keys, long time) {
-    steadySince = steadySince == null ? now() : steadySince;
-    for (Iterator<Alarm> each = byKey.values().iterator(); each.hasNext(); ) {
-      Alarm alarm = each.next();
-      if (keys.contains(alarm.key)) {
-        continue;
-      }
-      alarm.missingSince = alarm.missingSince == null ? now() : alarm.missingSince;
-      if (alarm.doubted && now() - alarm.missingSince < HOLD_NANOS) {
-        continue;
-      }
-      if (alarm.state == History.State.PENDING) {
-        record(alarm, History.State.CLEARED, time);
-        forget(alarm);
-        each.remove();
-      } else {
-        resolve(alarm, time);
-      }
-    }
-  }
-
   /** Takes an alarm that an Alertmanager has and nobody repeats, so that a run can end it. */
-  void adopt(String key, long since) {
-    if (steadySince == null || byKey.containsKey(key)) {
-      return;
-    }
+  void adopt(Orphans.Orphan orphan, long time) {
+    String key = orphan.subject().key();
+    Duration age = orphan.age();
+    Alarm alarm = byKey.get(key);
     try {
-      Alarm alarm = admit(key, "{}", since);
-      alarm.state = History.State.FIRING;
-      alarm.isInherited = true;
-      alarm.doubted = true;
-      alarm.missingSince = steadySince;
+      if (alarm == null) {
+        alarm = new Alarm(key, "{}", time - age.toNanos(), database);
+        alarm.sighting = orphan.found() == null ? null : new Sighting(orphan.found(), Map.of());
+        byKey.put(key, alarm);
+      }
     } catch (TallowException full) {
       // It is offered again, and the memory is better spent on alarms that have rows.
+      return;
+    }
+    alarm.isAdopted = true;
+    if (alarm.state == State.PENDING) {
+      alarm.since = Math.min(alarm.since, time - age.toNanos());
+      alarm.firedAt = now() - age.toNanos();
+      alarm.become(State.FIRING, time);
     }
   }
 
-  /**
-   * Whether each Alertmanager has this alarm from here, or whole results have long lacked its row.
-   */
+  /** Whether each Alertmanager has this alarm from here, or its row has been missing for a hold. */
   boolean answersFor(String key) {
     Alarm own = byKey.get(key);
     return own == null
-        ? steadySince != null && now() - steadySince >= HOLD_NANOS
-        : own.state == History.State.FIRING && setting.notifier().allHave(own.raised);
+        ? steadyNanos >= HOLD_NANOS
+        : own.state == State.FIRING && setting.notifier().allHave(own.raised);
   }
 
   /** For an alert that was dropped or paused. Call it until none is left. */
   void endAll(long time) {
-    byKey.values().forEach(alarm -> alarm.doubted = false);
-    endAllBut(Set.of(), time);
+    var _ = lackAllBut(Set.of(), false, time);
+    byKey.values().forEach(alarm -> resolve(alarm, time));
   }
 
   private void resolve(Alarm alarm, long time) {
-    if (alarm.state == History.State.FIRING) {
-      alarm.state = History.State.RESOLVED;
-      alarm.endedAt = time;
-      alarm.recordedAt = null;
+    if (alarm.state == State.FIRING) {
+      if (alarm.recordedAt == null) {
+        record(alarm, Math.min(alarm.changed, time));
+      }
+      alarm.become(State.RESOLVED, time);
     }
     // An alarm that came and went while no Alertmanager answered is still raised first.
     if (alarm.isRaised()) {
       resolutionsLandBy = now() + TRANSIT_NANOS;
-      setting.notifier().sendOnce(notice(alarm, time, Duration.ZERO, FRESH_NANOS, alarm.resolved));
-    }
-  }
-
-  /** Says that a run has failed or is overdue, so that its next result may lack rows. */
-  void doubt() {
-    byKey.values().forEach(alarm -> alarm.doubted = true);
-  }
-
-  /** After a failed run, no row counts as missing. */
-  void forgetAbsences() {
-    steadySince = null;
-    for (Alarm alarm : byKey.values()) {
-      if (alarm.state != History.State.RESOLVED) {
-        alarm.missingSince = null;
-      }
+      setting.notifier().sendOnce(notice(alarm, Duration.ZERO, FRESH_NANOS, alarm.resolved));
     }
   }
 
   /** Repeats the firing alarms, if that was last done at least so long ago. */
-  void repeat(long time, long afterNanos) {
+  void repeat(long afterNanos) {
     if (now() - repeatedAt < afterNanos) {
       return;
     }
     repeatedAt = now();
     for (Alarm alarm : byKey.values()) {
-      if (alarm.state != History.State.PENDING
-          && (alarm.missingSince == null || !alarm.isRaised())) {
-        sendFiring(alarm, time, false);
+      boolean stands =
+          alarm.state == State.FIRING
+              && alarm.foundAt != null
+              && !alarm.isRefuted
+              && !alarm.isEndedElsewhere;
+      if (stands || (alarm.state != State.PENDING && !alarm.isRaised())) {
+        sendFiring(alarm, false);
       }
     }
   }
@@ -327,16 +452,17 @@ final class Alarms {
    * Repeats the alarms that a delayed resolution may have ended. Alertmanager obeys whatever comes
    * last, so nothing else can undo that. Call it every second.
    */
-  void repeatExposed(long time) {
+  void repeatExposed() {
     if (now() - resolutionsLandBy > 0) {
       return;
     }
     for (Alarm alarm : byKey.values()) {
-      if (alarm.state == History.State.FIRING
+      if (alarm.state == State.FIRING
+          && alarm.foundAt != null
           && alarm.missingSince == null
           && !alarm.isEndedElsewhere
           && now() - alarm.exposedUntil < 0) {
-        sendFiring(alarm, time, false);
+        sendFiring(alarm, false);
       }
     }
   }
@@ -346,7 +472,7 @@ final class Alarms {
     byKey
         .values()
         .removeIf(alarm -> {
-          boolean isDone = alarm.state == History.State.RESOLVED && settle(alarm);
+          boolean isDone = alarm.state == State.RESOLVED && settle(alarm);
           if (isDone) {
             forget(alarm);
           }
@@ -354,59 +480,45 @@ final class Alarms {
         });
   }
 
-  /** Until then the history says that it fires, so that the next gateway resolves it. */
   private boolean settle(Alarm alarm) {
     boolean isTold = setting.notifier().anyHas(alarm.resolved);
     if (isTold && alarm.recordedAt == null) {
-      record(alarm, History.State.RESOLVED, alarm.endedAt);
+      record(alarm, alarm.changed);
     }
-    long age = now() - requireNonNull(alarm.missingSince);
     return setting.notifier().allHave(alarm.resolved)
-        || age > (isTold ? STRAGGLER_NANOS : setting.life().toNanos());
+        || now() - alarm.changedAt > (isTold ? STRAGGLER_NANOS : setting.life().toNanos());
   }
 
-  /**
-   * Compares with the history's open alarms, apart from those with entries that it may have lacked.
-   * The first reading also gives alarms their earlier start, so that a restart delays none.
-   */
-  void takeUp(Collection<History.Entry> latest, Predicate<String> isUnsettled, boolean isFirst) {
-    Map<String, History.Entry> open = new LinkedHashMap<>();
-    latest.forEach(entry -> open.put(entry.key(), entry));
+  /** Records the open alarms whose states the history lacks, or has had for too long. */
+  void recordOpen(long time) {
     for (Alarm alarm : byKey.values()) {
-      History.Entry entry = open.get(alarm.key);
-      if (alarm.state == History.State.RESOLVED) {
-        continue;
-      }
-      if (entry != null && isFirst && entry.since() < alarm.since) {
-        alarm.since = entry.since();
-        alarm.recordedAt = null;
-        if (entry.state() == History.State.FIRING) {
-          alarm.state = History.State.FIRING;
-          alarm.isInherited = true;
-        }
-      } else if (!isUnsettled.test(alarm.key)
-          && (entry == null || entry.state().compareTo(alarm.state) < 0)) {
-        alarm.recordedAt = null;
-      }
-    }
-    for (History.Entry entry : open.values()) {
-      if (!byKey.containsKey(entry.key())
-          && !isUnsettled.test(entry.key())
-          && (isFirst || entry.state() == History.State.FIRING)) {
-        Alarm alarm = admit(entry.key(), entry.details(), entry.since());
-        alarm.state = entry.state();
-        alarm.doubted = true;
-        alarm.latestEntry = entry;
-        alarm.isInherited = entry.state() == History.State.FIRING;
-        // The entry may be nearly as old as the history is read.
-        alarm.recordedAt = now() - History.RENEWAL.toNanos() + REPEAT_NANOS;
+      if (alarm.state != State.RESOLVED
+          && alarm.foundAt != null
+          && (alarm.recordedAt == null || now() - alarm.recordedAt > History.RENEWAL.toNanos())) {
+        boolean isFirst = alarm.latestEntry == null || alarm.latestEntry.state() != alarm.state;
+        record(alarm, isFirst ? alarm.changed : time);
       }
     }
   }
 
-  /** Whether an alarm's row is missing, and a later run has yet to finish with it. */
+  /** Takes the test of whether the history has a key in this state. */
+  void recordAgainUnless(BiPredicate<String, State> isRecorded) {
+    for (Alarm alarm : byKey.values()) {
+      if (alarm.state != State.RESOLVED
+          && !alarm.isEndedElsewhere
+          && !isRecorded.test(alarm.key, alarm.state)) {
+        alarm.recordedAt = null;
+      }
+    }
+  }
+
+  /** Whether a run should come soon, to judge an alarm or to finish with it. */
   boolean areEnding() {
-    return byKey.values().stream().anyMatch(alarm -> alarm.missingSince != null);
+    return byKey.values().stream()
+        .anyMatch(alarm ->
+            alarm.missingSince == null
+                ? alarm.foundAt == null || alarm.isEndedElsewhere
+                : !alarm.isHeld() || (alarm.sighting != null && alarm.reviewedAt == null));
   }
 
   boolean isEmpty() {
@@ -417,26 +529,23 @@ final class Alarms {
   void close() {
     byKey.values().forEach(Alarms::forget);
     byKey.clear();
-    steadySince = null;
+    steadyNanos = 0;
   }
 
   List<AlarmState> states() {
     return byKey.values().stream()
-        .filter(alarm -> alarm.state != History.State.RESOLVED)
+        .filter(alarm -> alarm.state != State.RESOLVED)
         .map(alarm ->
-            new AlarmState(
-                alarm.key, alarm.state == History.State.FIRING, alarm.since, alarm.details))
+            new AlarmState(alarm.key, alarm.state == State.FIRING, alarm.since, alarm.details))
         .toList();
   }
 
-  private void sendFiring(Alarm alarm, long time, boolean isNews) {
-    setting
-        .notifier()
-        .send(notice(alarm, time, setting.life(), 2 * REPEAT_NANOS, alarm.raised), isNews);
+  private void sendFiring(Alarm alarm, boolean isNews) {
+    setting.notifier().send(notice(alarm, setting.life(), 2 * REPEAT_NANOS, alarm.raised), isNews);
   }
 
   /** It takes the place of the alarm's earlier one. */
-  private Notice notice(Alarm alarm, long time, Duration life, long withinNanos, BitSet takers) {
+  private Notice notice(Alarm alarm, Duration life, long withinNanos, BitSet takers) {
     var subject = new Notice.Subject(setting.notifier().cluster(), database, alert, alarm.key);
     if (alarm.notice != null) {
       alarm.notice.withdraw();
@@ -445,17 +554,20 @@ final class Alarms {
         new Notice(
             subject,
             alarm.details,
-            Duration.ofNanos(time - alarm.since),
+            alarm.sighting == null ? null : alarm.sighting.now(),
+            Duration.ofNanos(now() - alarm.firedAt),
             life,
             now() + withinNanos,
             takers);
     return alarm.notice;
   }
 
-  private void record(Alarm alarm, History.State state, long time) {
-    var entry = new History.Entry(alert, alarm.key, time, state, alarm.since, alarm.details);
-    alarm.latestEntry = entry;
-    alarm.recordedAt = setting.history().test(entry) ? now() : null;
+  private void record(Alarm alarm, long time) {
+    var entry = new History.Entry(alert, alarm.key, time, alarm.state, alarm.since, alarm.details);
+    if (setting.history().test(entry)) {
+      alarm.latestEntry = entry;
+      alarm.recordedAt = now();
+    }
   }
 
   private static void forget(Alarm alarm) {

@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class Alerts {
   private static final Duration TICK = Duration.ofSeconds(1);
 
+  /** An Alertmanager that is away should show before there is an alarm for it. */
+  private static final int TICKS_PER_PROBE = 10;
+
   /** By name, so that an alert which is dropped and made again keeps its evaluators. */
   private record Name(long databaseId, String alert) {}
 
@@ -58,6 +61,7 @@ public final class Alerts {
 
   private AlertCatalog seen;
   private boolean ticking;
+  private long ticks;
 
   public Alerts(
       Router router,
@@ -108,9 +112,8 @@ public final class Alerts {
     }
     active = next;
     assign();
-    if (!ticking && !active.isEmpty()) {
-      ticking = true;
-      router.loop().execute(this::tick);
+    if (!active.isEmpty()) {
+      keepTicking();
     }
   }
 
@@ -133,17 +136,26 @@ public final class Alerts {
   }
 
   private Evaluation start(Name name) {
-    History history =
-        histories.computeIfAbsent(
-            name.databaseId(),
-            id -> {
-              Catalog catalog = router.mirror().current();
-              String database = requireNonNull(catalog.databaseNames().get(id));
-              return new History(
-                  new AlertSql(router, engine, backends, catalog.database(database).database()),
-                  memory);
-            });
-    return new Evaluation(history, notifier, memory, counts, name.alert());
+    return new Evaluation(historyOf(name.databaseId()), notifier, memory, counts, name.alert());
+  }
+
+  private History historyOf(long databaseId) {
+    return histories.computeIfAbsent(
+        databaseId,
+        id -> {
+          Catalog catalog = router.mirror().current();
+          String database = requireNonNull(catalog.databaseNames().get(id));
+          return new History(
+              new AlertSql(router, engine, backends, catalog.database(database).database()),
+              memory);
+        });
+  }
+
+  private void keepTicking() {
+    if (!ticking) {
+      ticking = true;
+      router.loop().execute(this::tick);
+    }
   }
 
   private void tick() {
@@ -152,6 +164,9 @@ public final class Alerts {
       return;
     }
     router.loop().scheduleOnTick(TICK, this::tick);
+    if (ticks++ % TICKS_PER_PROBE == 0 && !evaluations.isEmpty()) {
+      notifier.probe();
+    }
     rota.poll(active.values().stream().map(Candidacy::place).filter(Objects::nonNull).toList());
     assign();
     evaluations.values().removeIf(evaluation -> !evaluation.tick());
@@ -205,7 +220,24 @@ public final class Alerts {
   }
 
   private void resolve(Orphan orphan) {
-    notifier.resolve(orphan, router.loop().nanoTime() + Alarms.FRESH_NANOS);
+    notifier
+        .resolve(orphan, router.loop().nanoTime() + Alarms.FRESH_NANOS)
+        .thenRun(() -> recordResolved(orphan));
+  }
+
+  /** No evaluation is left to do so. A database without a history gets none for this. */
+  private void recordResolved(Orphan orphan) {
+    Name name = nameOf(orphan);
+    String database = orphan.subject().database();
+    if (name != null && router.mirror().current().table(database, History.TABLE) != null) {
+      long time = router.checkedWallNanos();
+      long since = time - orphan.age().toNanos();
+      var entry =
+          new History.Entry(
+              name.alert(), orphan.subject().key(), time, History.State.RESOLVED, since, "{}");
+      var _ = historyOf(name.databaseId()).add(entry);
+      keepTicking();
+    }
   }
 
   private Objections objectTo(AlertRequest.MayEnd question) {
@@ -218,7 +250,7 @@ public final class Alerts {
     return new Objections(
         router.self().name(),
         knowsBetter || !router.mirror().isLoaded(),
-        running == null
+        running == null || knowsBetter
             ? List.of()
             : running.objectToEnding(question.keys(), question.runAgeNanos()));
   }

@@ -2,25 +2,22 @@ package io.tallow.gateway.alerts;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tallow.gateway.query.StallWatcher;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Alert;
 import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
+import io.tallow.wire.AlertRequest.AlarmState;
 import io.tallow.wire.AlertRequest.AlertState;
 import io.tallow.wire.CatalogDelta.Evaluator;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +45,12 @@ final class Evaluation implements History.Follower {
   /** How soon an alert with a long period runs again, to finish a resolution. */
   private static final Duration WHILE_ENDING = Duration.ofSeconds(10);
 
-  /** A result that comes this much after its time has been held up by a fault. */
+  private static final Duration WHILE_HOLDING = Duration.ofMinutes(1);
+
+  /** A longer gap between two results was a pause of the gateway, and shortens no hold. */
+  private static final long LONGEST_STEADY_GAP = WHILE_HOLDING.plusSeconds(30).toNanos();
+
+  /** A run that begins this far from its planned moment is dated by the clock. */
   private static final long OVERDUE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** All runs on a gateway. */
@@ -58,29 +60,7 @@ final class Evaluation implements History.Follower {
   }
 
   /** One run of the query. */
-  private final class Run implements StallWatcher {
-    final Alert definition;
-    final long time;
-
-    /** In monotonic time. */
-    final long due;
-
-    final Findings findings;
-    @Nullable String refusingTable;
-
-    Run(Alert definition, long time, long due) {
-      this.definition = definition;
-      this.time = time;
-      this.due = due;
-      findings = new Findings(definition.rule());
-    }
-
-    @Override
-    public void stalled(String table, long millisAgo) {
-      stalledAt = Math.max(stalledAt, loop.nanoTime() - TimeUnit.MILLISECONDS.toNanos(millisAgo));
-      refusingTable = millisAgo == 0 ? table : refusingTable;
-    }
-  }
+  private record Run(Alert definition, Reading reading, Alarms.Run moment, Findings findings) {}
 
   private final Router router;
   private final Loop loop;
@@ -89,6 +69,7 @@ final class Evaluation implements History.Follower {
   private final Counts counts;
   private final String name;
   private final long phase;
+  private final Audit audit;
   private final Alarms alarms;
   private final Alarms ownAlarm;
 
@@ -97,15 +78,22 @@ final class Evaluation implements History.Follower {
 
   private List<Evaluator> others = List.of();
 
-  /**
-   * While a result waits for leave to end alarms: its keys, and those of later runs. No alarm waits
-   * to be raised meanwhile.
-   */
-  private @Nullable Set<String> spared;
+  /** While it judges the alarms that a result lacks. Runs go on, so no alarm waits to be raised. */
+  private @Nullable Review review;
 
-  /** In monotonic time: when a region that the query reads last kept refusing writes. */
-  private long stalledAt;
+  /** In monotonic time: until when runs must count out the hold of another site's alarms. */
+  private long awaitsPredecessorUntil;
 
+  /** In monotonic time: the end of the latest run, if that was whole. */
+  private @Nullable Long wholeAt;
+
+  /** In monotonic time: until when collectors may be catching up after an outage. */
+  private long catchingUpUntil;
+
+  /** Why the latest review found that writes fail. Holds stand still meanwhile. */
+  private @Nullable TallowException stall;
+
+  private CompletableFuture<?> query = completedFuture(null);
   private Loop.Timer timer = () -> {};
 
   /** A run's result counts only if nothing has been scheduled since it began. */
@@ -113,7 +101,6 @@ final class Evaluation implements History.Follower {
 
   private long lastTime;
   private long nextRunAt;
-  private boolean hasReadHistory;
   private int failures;
   private long failingSince;
   private @Nullable String error;
@@ -126,19 +113,17 @@ final class Evaluation implements History.Follower {
     this.counts = counts;
     this.name = name;
     String database = history.sql().database().name();
-    stalledAt = loop.nanoTime() - Alarms.HOLD_NANOS;
+    catchingUpUntil = loop.nanoTime();
+    awaitsPredecessorUntil = loop.nanoTime();
     phase = Rota.hash(database, name);
+    audit = new Audit(history);
     alarms =
-        new Alarms(
-            new Alarms.Setting(loop, notifier, LIFE, () -> memory.open(database), history::add),
-            database,
-            name);
+        new Alarms(new Alarms.Setting(loop, notifier, LIFE, memory, audit::record), database, name);
     // It must be raised when there is no memory left for alarms, and it is only one.
     var unlimited = new MemoryBudget("a failure's memory", 1L << 30, ErrorCode.LIMIT_EXCEEDED);
     ownAlarm =
         new Alarms(
-            new Alarms.Setting(
-                loop, notifier, LIFE_OF_A_FAILURE, () -> unlimited.open(database), _ -> true),
+            new Alarms.Setting(loop, notifier, LIFE_OF_A_FAILURE, unlimited, _ -> true),
             database,
             FAILING);
   }
@@ -147,12 +132,12 @@ final class Evaluation implements History.Follower {
   void follow(Alert next, List<Evaluator> othersInLine) {
     others = othersInLine;
     if (alert == null) {
-      hasReadHistory = false;
+      audit.reset();
       history.follow(name, this);
     }
     if (!next.equals(alert)) {
       alert = next;
-      spared = null;
+      stopWork();
       Duration spread = Duration.ofNanos(Math.floorMod(phase, Duration.ofSeconds(1).toNanos()));
       schedule(next, next.rule().everyNanos() > FIRST_RUN_WITHIN.toNanos() ? spread : null);
     }
@@ -161,12 +146,27 @@ final class Evaluation implements History.Follower {
   /** Stops its runs. Its alarms are resolved by the next ticks. */
   void retire() {
     alert = null;
-    spared = null;
     error = null;
     failures = 0;
+    stopWork();
+    audit.retire();
+    history.unfollow(name);
+  }
+
+  private void stopWork() {
     turn++;
     timer.cancel();
-    history.unfollow(name);
+    query.cancel(false);
+    stopReview();
+    wholeAt = null;
+    stall = null;
+  }
+
+  private void stopReview() {
+    if (review != null) {
+      review.stop();
+      review = null;
+    }
   }
 
   /** Leaves its alarms to other gateways. */
@@ -181,10 +181,10 @@ final class Evaluation implements History.Follower {
     for (Alarms each : List.of(alarms, ownAlarm)) {
       each.settle();
       // A run repeats them sooner, when it knows that they still hold.
-      each.repeat(time, Alarms.REPEAT_NANOS + FIRST_RUN_WITHIN.toNanos());
+      each.repeat(Alarms.REPEAT_NANOS + FIRST_RUN_WITHIN.toNanos());
     }
     if (alert != null) {
-      alarms.repeatExposed(time);
+      alarms.repeatExposed();
     } else {
       ownAlarm.endAll(time);
       endAllIfStillRetired();
@@ -207,42 +207,59 @@ final class Evaluation implements History.Follower {
   }
 
   List<String> objectToEnding(List<String> keys, long runAgeNanos) {
-    return alarms.objectToEnding(keys, runAgeNanos);
+    List<String> found = alarms.objectToEnding(keys, runAgeNanos);
+    runSoon();
+    return found;
   }
 
   @Nullable AlertState state() {
+    if (alert == null) {
+      return null;
+    }
     String trouble = notifier.trouble();
-    return alert == null
-        ? null
-        : new AlertState(
-            alert.id(),
-            router.self().name(),
-            error,
-            failingSince,
-            trouble != null ? trouble : history.trouble(),
-            alarms.states());
+    List<AlarmState> states = alarms.states();
+    // Only an alarm shows the trouble, and an empty list must mean that all is well.
+    boolean isMute = error == null && states.isEmpty() && notifier.reachesNone();
+    return new AlertState(
+        alert.id(),
+        router.self().name(),
+        isMute ? trouble : error,
+        isMute ? router.checkedWallNanos() - notifier.nanosWithoutReach() : failingSince,
+        trouble != null ? trouble : history.trouble(),
+        states);
   }
 
   @Override
-  public void takeUp(Collection<History.Entry> latest, Predicate<String> isUnsettled) {
-    alarms.takeUp(latest, isUnsettled, !hasReadHistory);
-    hasReadHistory = true;
+  public void read(Map<String, History.Entry> open, Predicate<String> isUnsettled) {
+    audit.read(open, isUnsettled, alarms);
+    alarms.recordOpen(router.checkedWallNanos());
+  }
+
+  @Override
+  public void readingFailed() {
+    audit.readingFailed();
+    alarms.recordOpen(router.checkedWallNanos());
   }
 
   void adopt(Orphans.Orphan orphan) {
     if (alert == null) {
       return;
     }
-    if (!orphan.subject().cluster().equals(notifier.cluster())) {
-      if (wasLeftTo(alert, orphan) && alarms.answersFor(orphan.subject().key())) {
-        notifier.resolve(orphan, loop.nanoTime() + Alarms.FRESH_NANOS);
+    if (orphan.subject().cluster().equals(notifier.cluster())) {
+      alarms.adopt(orphan, router.checkedWallNanos());
+      runSoon();
+    } else if (wasLeftTo(alert, orphan)) {
+      if (alarms.answersFor(orphan.subject().key())) {
+        var _ = notifier.resolve(orphan, loop.nanoTime() + Alarms.FRESH_NANOS);
+      } else {
+        awaitsPredecessorUntil = loop.nanoTime() + Alarms.HOLD_NANOS;
+        runSoon();
       }
-      return;
     }
-    alarms.adopt(
-        orphan.subject().key(),
-        router.checkedWallNanos() - TimeUnit.NANOSECONDS.convert(orphan.age()));
-    if (nextRunAt - loop.nanoTime() > WHILE_ENDING.toNanos() && alarms.areEnding()) {
+  }
+
+  private void runSoon() {
+    if (alert != null && nextRunAt - loop.nanoTime() > WHILE_ENDING.toNanos()) {
       schedule(alert, WHILE_ENDING);
     }
   }
@@ -274,111 +291,139 @@ final class Evaluation implements History.Follower {
   }
 
   private void run(Alert current, int own, long planned, long due) {
-    long now = router.checkedWallNanos();
-    long time = Math.abs(now - planned) < OVERDUE_NANOS ? planned : now;
+    var reading = new Reading(router);
+    long time = Math.abs(reading.now - planned) < OVERDUE_NANOS ? planned : reading.now;
     lastTime = planned;
-    var run = new Run(current, time, due);
-    history
-        .sql()
-        .query(current.rule().query(), current.rule().zone(), run.findings, run)
-        .whenComplete((_, failure) -> {
-          if (own == turn) {
-            ended(run, failure);
-          }
-        });
+    var moment = new Alarms.Run(time, due, new Sighting(reading.now, reading.tables));
+    var run = new Run(current, reading, moment, new Findings(current.rule()));
+    query =
+        history.sql().query(current.rule().query(), current.rule().zone(), reading, run.findings);
+    query.whenComplete((_, failure) -> {
+      if (own == turn) {
+        ended(run, failure);
+      }
+    });
   }
 
   private void ended(Run run, @Nullable Throwable failure) {
-    Throwable problem = failure;
-    doubtIfOverdue(run);
-    try {
-      // Part of a result can raise alarms, though it can end none.
-      alarms.found(run.findings.rows(), run.time, run.due, run.definition.rule().forNanos());
-    } catch (TallowException full) {
-      problem = problem == null ? full : problem;
-    }
-    if (problem == null) {
-      List<String> missing = alarms.keysNotIn(run.findings.rows().keySet());
-      conclude(run, missing);
-      schedule(run.definition, !missing.isEmpty() || ownAlarm.areEnding() ? WHILE_ENDING : null);
+    long time = run.moment.time();
+    // Part of a result can raise alarms, though it can end none.
+    TallowException refusal =
+        alarms.found(run.findings.rows(), run.moment, run.definition.rule().forNanos());
+    audit.giveStarts(alarms);
+    if (failure == null) {
+      // A result is whole even if its new alarms have no room, and only ending others makes any.
+      conclude(run, refusal);
     } else {
-      failed(TallowException.of(problem), run.time);
-      schedule(run.definition, AFTER_FAILURE.after(failures));
+      stopReview();
+      wholeAt = null;
+      catchingUpUntil = loop.nanoTime() + Alarms.CATCH_UP_NANOS;
+      report(TallowException.of(failure), time);
     }
-    alarms.repeat(run.time, Alarms.REPEAT_NANOS);
+    alarms.recordOpen(time);
+    alarms.repeat(Alarms.REPEAT_NANOS);
+    schedule(
+        run.definition,
+        failure != null || refusal != null ? AFTER_FAILURE.after(Math.max(1, failures)) : pause());
   }
 
-  private void doubtIfOverdue(Run run) {
-    if (loop.nanoTime() - run.due > OVERDUE_NANOS) {
-      alarms.doubt();
+  /** How long the next run may wait, if that is not only a matter of the alert's period. */
+  private @Nullable Duration pause() {
+    if (alarms.areEnding() || ownAlarm.areEnding()) {
+      return WHILE_ENDING;
     }
+    return alarms.holdsAny() || loop.nanoTime() - awaitsPredecessorUntil < 0 ? WHILE_HOLDING : null;
   }
 
-  /** Ends the alarms whose rows are missing, unless a fault may be why. */
-  private void conclude(Run run, List<String> missing) {
-    Set<String> found = run.findings.rows().keySet();
-    if (missing.isEmpty()) {
-      spared = null;
-      alarms.endAllBut(found, run.time);
-      succeeded(run.time);
-    } else if (run.refusingTable != null) {
-      failed(History.writesFail("a region of " + run.refusingTable + " refuses them"), run.time);
-    } else if (loop.nanoTime() - stalledAt < Alarms.HOLD_NANOS) {
-      spared = null;
-      succeeded(run.time);
-    } else if (spared != null) {
-      spared.addAll(found);
+  private void conclude(Run run, @Nullable TallowException refusal) {
+    long now = loop.nanoTime();
+    long time = run.moment.time();
+    if (stall != null || run.reading.refusingTable != null) {
+      catchingUpUntil = now + Alarms.CATCH_UP_NANOS;
     } else {
-      endOnceChecked(run, missing);
+      alarms.passSteadily(wholeAt == null ? 0 : Math.min(now - wholeAt, LONGEST_STEADY_GAP));
+      audit.closeLeftovers(run.reading, time);
+    }
+    wholeAt = now;
+    boolean keepsPending = run.reading.hasReadClock && now - catchingUpUntil < 0;
+    if (!alarms.lackAllBut(run.findings.rows().keySet(), keepsPending, time)) {
+      stopReview();
+      stall = null;
+      report(refusal, time);
+    } else if (review == null) {
+      endAlarms(run, refusal);
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // Another set belongs to another result.
-  private void endOnceChecked(Run run, List<String> missing) {
-    Set<String> own = new HashSet<>(run.findings.rows().keySet());
-    spared = own;
-    requireWrites(missing)
-        .thenCompose(_ -> SecondOpinion.ask(router, others, run.definition, run.due, missing))
-        .whenComplete((foundElsewhere, failure) -> {
-          if (spared != own) {
+  /** Ends the alarms that data refutes or whose hold is over, unless another gateway objects. */
+  private void endAlarms(Run run, @Nullable TallowException refusal) {
+    var own = new Review(history.sql(), run.definition.rule(), alarms);
+    review = own;
+    own.run(run.reading)
+        .thenCompose(_ -> findStall(run.reading))
+        .thenCompose(found -> {
+          if (own.isStopped()) {
+            return completedFuture(List.<String>of());
+          }
+          stall = found.orElse(null);
+          return withoutObjections(run, alarms.due(stall == null));
+        })
+        .whenComplete((keys, failure) -> {
+          if (own.isStopped()) {
             return;
           }
-          spared = null;
-          if (failure != null) {
-            failed(TallowException.of(failure), run.time);
-            return;
+          review = null;
+          if (failure == null) {
+            alarms.end(keys, run.moment.time());
+            report(stall != null ? stall : refusal, run.moment.time());
+          } else {
+            report(TallowException.of(failure), run.moment.time());
           }
-          doubtIfOverdue(run);
-          own.addAll(foundElsewhere);
-          alarms.endAllBut(own, run.time);
-          succeeded(run.time);
         });
   }
 
   /** While disks are full, a collector may never get as far as the table that the query reads. */
-  private CompletableFuture<?> requireWrites(List<String> missing) {
-    History.Entry entry = alarms.entryOfAny(missing).orElse(null);
-    return entry == null ? completedFuture(missing) : history.requireWrites(entry);
+  private CompletableFuture<Optional<TallowException>> findStall(Reading reading) {
+    if (reading.refusingTable != null && alarms.holdsAny()) {
+      return completedFuture(
+          Optional.of(
+              History.writesFail("a region of " + reading.refusingTable + " refuses them")));
+    }
+    History.Entry entry = alarms.entryOfAnyHeld().orElse(null);
+    return entry == null
+        ? completedFuture(Optional.empty())
+        : history
+            .requireWrites(entry)
+            .handle((_, failure) -> Optional.ofNullable(failure).map(TallowException::of));
   }
 
-  private void succeeded(long time) {
-    counts.succeeded++;
-    failures = 0;
-    error = null;
-    ownAlarm.endAllBut(Set.of(), time);
+  private CompletableFuture<List<String>> withoutObjections(Run run, List<String> keys) {
+    return keys.isEmpty()
+        ? completedFuture(keys)
+        : SecondOpinion.ask(router, others, run.definition, run.moment.began(), keys)
+            .thenApply(found -> keys.stream().filter(key -> !found.contains(key)).toList());
   }
 
-  private void failed(TallowException failure, long time) {
-    spared = null;
+  /** Takes how a run has ended. */
+  private void report(@Nullable TallowException failure, long time) {
+    if (failure == null) {
+      counts.succeeded++;
+      failures = 0;
+      error = null;
+      ownAlarm.endAll(time);
+      return;
+    }
     counts.failed++;
     failingSince = failures++ == 0 ? time : failingSince;
-    error = Findings.shortened(String.valueOf(failure.getMessage()));
-    alarms.doubt();
-    alarms.forgetAbsences();
+    error = Columns.shortened(String.valueOf(failure.getMessage()));
     // One refusal during a failover is nothing to wake anyone for.
     if (failures > 1 || !failure.code().isTemporary()) {
       String key = Labels.write(Map.of("alert", name, "gateway", router.self().name()));
-      ownAlarm.found(Map.of(key, Labels.write(Map.of("error", error))), time, loop.nanoTime(), 0);
+      var _ =
+          ownAlarm.found(
+              Map.of(key, Labels.write(Map.of("error", error))),
+              new Alarms.Run(time, loop.nanoTime(), new Sighting(time, Map.of())),
+              0);
     }
   }
 }

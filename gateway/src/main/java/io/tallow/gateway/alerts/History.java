@@ -4,7 +4,6 @@ import static io.tallow.model.expression.ValueType.TEXT;
 import static io.tallow.model.expression.ValueType.TIMESTAMP;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tallow.gateway.query.StallWatcher;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Values;
@@ -19,7 +18,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,8 +33,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One database's table of what has become of its alarms. Users query it, and a gateway takes up the
- * open alarms from it. No alarm waits for it.
+ * One database's table of what has become of its alarms. Users query it, and each alert's {@link
+ * Audit} keeps it in step. No alarm waits for it.
  */
 final class History {
   static final String TABLE = "tallow_alert_history";
@@ -53,7 +51,7 @@ final class History {
 
   private static final String READ =
       """
-      SELECT name, key, last(state, time), last(since, time), last(details, time), max(time)
+      SELECT name, key, last(state, time), last(since, time), max(time)
       FROM tallow_alert_history WHERE time BETWEEN now() - INTERVAL '2 days' AND now() + INTERVAL '1 minute'
       GROUP BY 1, 2 HAVING last(state, time) IN ('pending', 'firing')\
       """;
@@ -61,29 +59,51 @@ final class History {
   private static final String INSERT =
       "INSERT INTO tallow_alert_history (name, key, time, state, since, details) VALUES ";
 
-  /** Another gateway may have raised an alarm and died, and someone must resolve that. */
+  /** Rows may have been lost or deleted, and another gateway may have left an entry open. */
   private static final Duration READ_PERIOD = Duration.ofSeconds(30);
 
+  /** A large history is read less often: it rests this many times its last reading. */
+  private static final int REST_PER_READING = 20;
+
+  private static final Duration LONGEST_REST = Duration.ofMinutes(10);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+
+  /** For how long a write shows that the database takes writes. */
+  private static final long PROOF_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final Duration OLDEST_ENTRY = Duration.ofDays(3);
   private static final int BATCH_ENTRIES = 200;
   private static final int BATCH_CHARACTERS = 256 << 10;
   private static final int BYTES_OF_AN_ENTRY = 256;
 
-  /** The first two are open. An alarm that never fired ends as cleared. */
+  /**
+   * An alarm that never fired ends as cleared. If two gateways record different states for one run,
+   * they stand in this order.
+   */
   enum State {
-    PENDING,
-    FIRING,
-    RESOLVED,
-    CLEARED
+    PENDING(0),
+    CLEARED(1000),
+    FIRING(2000),
+    RESOLVED(3000);
+
+    static final long ALL_NANOS = 4000;
+
+    /** The table's key lacks the state, so each has a microsecond of its own. */
+    final long nanos;
+
+    State(long nanos) {
+      this.nanos = nanos;
+    }
   }
 
   record Entry(String alert, String key, long time, State state, long since, String details) {}
 
   /** One alert's evaluation. */
   interface Follower {
-    /** Takes its open alarms, and for which keys that may be out of date. */
-    void takeUp(Collection<Entry> latest, Predicate<String> isUnsettled);
+    /** Takes its open entries by their keys, and for which keys those may be out of date. */
+    void read(Map<String, Entry> open, Predicate<String> isUnsettled);
+
+    void readingFailed();
   }
 
   private record Waiting(Entry entry, Reservation memory) {}
@@ -99,7 +119,11 @@ final class History {
   /** While it reads: the alarms with entries that the reading may lack. */
   private @Nullable Set<Name> unsettled;
 
+  /** Those for which it reads. One that follows later gets the next reading. */
+  private final Map<String, Follower> served = new LinkedHashMap<>();
+
   private long readAt;
+  private @Nullable Long writtenAt;
   private boolean writing;
   private boolean closed;
   private @Nullable String readTrouble;
@@ -122,6 +146,7 @@ final class History {
 
   void unfollow(String alert) {
     followers.remove(alert);
+    served.remove(alert);
   }
 
   boolean isIdle() {
@@ -137,11 +162,8 @@ final class History {
     if (closed) {
       return true;
     }
-    // A history that cannot be written must leave the memory of the alarms themselves alone.
-    Reservation room = memory.open(sql.database().name() + " (history)");
-    try {
-      room.charge(BYTES_OF_AN_ENTRY + 2L * (entry.key().length() + entry.details().length()));
-    } catch (TallowException full) {
+    Reservation room = reserve(entry);
+    if (room == null) {
       return false;
     }
     waiting.add(new Waiting(entry, room));
@@ -155,10 +177,25 @@ final class History {
     return true;
   }
 
+  /** Null if there is no room. The history leaves the memory of the alarms themselves alone. */
+  @Nullable Reservation reserve(Entry entry) {
+    Reservation room = memory.open(sql.database().name() + " (history)");
+    try {
+      room.charge(BYTES_OF_AN_ENTRY + 2L * (entry.key().length() + entry.details().length()));
+      return room;
+    } catch (TallowException full) {
+      return null;
+    }
+  }
+
   /** Writes an entry again, and fails if the database takes no writes for now. */
   CompletableFuture<?> requireWrites(Entry earlier) {
+    if (writtenAt != null && loop.nanoTime() - writtenAt < PROOF_NANOS) {
+      return completedFuture(earlier);
+    }
     List<Argument> arguments = new ArrayList<>();
     return sql.change(INSERT + bind(earlier, arguments), arguments)
+        .thenRun(() -> writtenAt = loop.nanoTime())
         .exceptionally(failure -> {
           TallowException error = TallowException.of(failure);
           if (error.code().isTemporary() || error.code() == ErrorCode.CANCELLED) {
@@ -184,53 +221,76 @@ final class History {
     if (closed || unsettled != null || followers.isEmpty() || loop.nanoTime() - readAt < 0) {
       return;
     }
-    readAt = loop.nanoTime() + READ_PERIOD.toNanos();
+    long began = loop.nanoTime();
     Set<Name> touched = new HashSet<>();
     waiting.forEach(each -> touched.add(new Name(each.entry().alert(), each.entry().key())));
     unsettled = touched;
-    Map<String, Map<String, Entry>> open = new HashMap<>();
+    served.putAll(followers);
+    var open = new OpenEntries();
     ensureTable()
-        .thenCompose(_ ->
-            sql.query(READ, "Z", (columns, page) -> gather(columns, page, open), StallWatcher.NONE))
-        .thenRun(() ->
-            followers.forEach((alert, follower) ->
-                follower.takeUp(
-                    open.getOrDefault(alert, Map.of()).values(),
-                    key -> touched.contains(new Name(alert, key)))))
+        .thenCompose(_ -> sql.query(READ, "Z", new Reading(sql.router()), open))
         .whenComplete((_, failure) -> {
           unsettled = null;
           readTrouble = troubleOf(failure);
-          readAt = failure == null ? readAt : loop.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
+          long took = loop.nanoTime() - began;
+          long rest =
+              failure == null
+                  ? Math.clamp(
+                      REST_PER_READING * took, READ_PERIOD.toNanos(), LONGEST_REST.toNanos())
+                  : Math.max(took, PAUSE_AFTER_FAILURE.toNanos());
+          boolean servesAll = served.size() == followers.size();
+          readAt = loop.nanoTime() + (failure == null && !servesAll ? 0 : rest);
+          served.forEach((alert, follower) -> {
+            if (failure == null) {
+              follower.read(
+                  open.byAlert.getOrDefault(alert, Map.of()),
+                  key -> touched.contains(new Name(alert, key)));
+            } else {
+              follower.readingFailed();
+            }
+          });
+          served.clear();
         });
   }
 
-  private long gather(List<ResultColumn> columns, Page page, Map<String, Map<String, Entry>> open) {
-    if (!columns.stream()
-        .map(ResultColumn::type)
-        .toList()
-        .equals(List.of(TEXT, TEXT, TEXT, TIMESTAMP, TEXT, TIMESTAMP))) {
-      throw new TallowException(ErrorCode.TYPE_MISMATCH, "its columns have other types");
-    }
-    for (int row = 0; row < page.size(); row++) {
-      if (Values.at(TEXT, page.column(0), row) instanceof String alert
-          && followers.containsKey(alert)
-          && Values.at(TEXT, page.column(1), row) instanceof String key
-          && Values.at(TIMESTAMP, page.column(3), row) instanceof Long since
-          && Values.at(TEXT, page.column(4), row) instanceof String details
-          && Values.at(TIMESTAMP, page.column(5), row) instanceof Long time
-          && key.length() <= Findings.LONGEST_KEY
-          && Labels.isWellFormed(key)
-          && Labels.isWellFormed(details)) {
-        State state =
-            State.valueOf(((Vector.Texts) page.column(2)).get(row).toUpperCase(Locale.ROOT));
-        open.computeIfAbsent(alert, _ -> new LinkedHashMap<>())
-            .put(key, new Entry(alert, key, time, state, since, details));
+  /** Gathers the open entries of the alerts that are served, without their details. */
+  private final class OpenEntries implements AlertSql.Reader {
+    final Map<String, Map<String, Entry>> byAlert = new HashMap<>();
+    private long kept;
+
+    @Override
+    public void begin(List<ResultColumn> columns) {
+      if (!columns.stream()
+          .map(ResultColumn::type)
+          .toList()
+          .equals(List.of(TEXT, TEXT, TEXT, TIMESTAMP, TIMESTAMP))) {
+        throw new TallowException(ErrorCode.TYPE_MISMATCH, "its columns have other types");
       }
     }
-    return open.values().stream()
-        .flatMap(entries -> entries.values().stream())
-        .mapToLong(entry -> Findings.valuesOf(entry.key(), entry.details()))
-        .sum();
+
+    @Override
+    public long read(Page page, int row) {
+      long before = kept;
+      if (Values.at(TEXT, page.column(0), row) instanceof String alert
+          && served.containsKey(alert)
+          && Values.at(TEXT, page.column(1), row) instanceof String key
+          && Values.at(TIMESTAMP, page.column(3), row) instanceof Long since
+          && Values.at(TIMESTAMP, page.column(4), row) instanceof Long time
+          && key.length() <= Columns.LONGEST_KEY) {
+        State state =
+            State.valueOf(((Vector.Texts) page.column(2)).get(row).toUpperCase(Locale.ROOT));
+        byAlert
+            .computeIfAbsent(alert, _ -> new LinkedHashMap<>())
+            .put(key, new Entry(alert, key, time, state, since, "{}"));
+        kept += 2L * Findings.SIZE_OF_AN_ENTRY + key.length();
+      }
+      return kept - before;
+    }
+
+    @Override
+    public long kept() {
+      return kept;
+    }
   }
 
   private void write() {
@@ -271,6 +331,7 @@ final class History {
     // A lone host's clock may be so far behind that its rows would have expired.
     long clusterTime = sql.router().expiryNanos();
     long time = clusterTime - entry.time() > OLDEST_ENTRY.toNanos() ? clusterTime : entry.time();
+    time += entry.state().nanos - Math.floorMod(time, State.ALL_NANOS);
     int first = arguments.size() + 1;
     arguments.add(new Argument(TEXT, entry.alert()));
     arguments.add(new Argument(TEXT, entry.key()));

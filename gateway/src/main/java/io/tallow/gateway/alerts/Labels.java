@@ -1,9 +1,13 @@
 package io.tallow.gateway.alerts;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import tools.jackson.core.JacksonException;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -12,6 +16,7 @@ final class Labels {
   static final JsonMapper JSON = new JsonMapper();
 
   private static final Pattern NAME = Pattern.compile("[a-zA-Z_][a-zA-Z0-9_]*");
+  private static final Pattern OTHER_CHARACTER = Pattern.compile("[^a-zA-Z0-9_]");
   private static final TypeReference<TreeMap<String, String>> TEXTS = new TypeReference<>() {};
 
   private Labels() {}
@@ -27,22 +32,22 @@ final class Labels {
     return JSON.readValue(json, TEXTS);
   }
 
-  /** Tenants can write to the history, so its text may be anything. */
-  static boolean isWellFormed(String json) {
-    try {
-      Map<String, String> labels = JSON.readValue(json, TEXTS);
-      return labels != null
-          && labels.keySet().stream().allMatch(NAME.asMatchPredicate())
-          && write(labels).equals(json);
-    } catch (JacksonException malformed) {
-      return false;
+  /**
+   * Columns' names, in the only characters that Alertmanager takes. Those that would then be equal
+   * get numbers, and a name that needs no change keeps it.
+   */
+  static List<String> namesOf(List<String> columns) {
+    Set<String> reserved = new HashSet<>(columns);
+    Map<String, Integer> numbers = new HashMap<>();
+    Set<String> names = new LinkedHashSet<>();
+    for (String column : columns) {
+      String stem = OTHER_CHARACTER.matcher(column).replaceAll("_");
+      stem = NAME.matcher(stem).matches() ? stem : "_" + stem;
+      String name = stem;
+      while ((!name.equals(column) && reserved.contains(name)) || !names.add(name)) {
+        name = stem + "_" + (1 + numbers.merge(stem, 1, Integer::sum));
+      }
     }
-  }
-
-  /** A column's name, in the only characters that Alertmanager takes. */
-  static String nameOf(String column) {
-    return NAME.matcher(column).matches()
-        ? column
-        : column.replaceAll("[^a-zA-Z0-9_]", "_").replaceFirst("^(?![a-zA-Z_])", "_");
+    return List.copyOf(names);
   }
 }

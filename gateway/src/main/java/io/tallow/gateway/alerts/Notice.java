@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What the Alertmanagers are to be told about one alarm, and which of them have been. */
 final class Notice {
@@ -37,8 +39,15 @@ final class Notice {
     }
   }
 
+  /**
+   * Begins the {@code generatorURL}, which ends in the {@code now()} of a run that found the alarm.
+   * A gateway that takes the alarm over can then ask that run's question again.
+   */
+  private static final String FOUND = "urn:tallow:found:";
+
   final Subject subject;
   private final String details;
+  private final @Nullable Long found;
   private final Duration age;
 
   /** How long it is to fire from when it is sent. That is zero for a resolution. */
@@ -50,9 +59,20 @@ final class Notice {
   /** The numbers of the Alertmanagers that have it. */
   final BitSet takers;
 
+  /** Completes once an Alertmanager has it. */
+  final CompletableFuture<Notice> taken = new CompletableFuture<>();
+
   private boolean withdrawn;
 
-  Notice(Subject subject, String details, Duration age, Duration life, long sendBy, BitSet takers) {
+  Notice(
+      Subject subject,
+      String details,
+      @Nullable Long found,
+      Duration age,
+      Duration life,
+      long sendBy,
+      BitSet takers) {
+    this.found = found;
     this.subject = subject;
     this.details = details;
     this.age = age.isNegative() ? Duration.ZERO : age;
@@ -79,6 +99,16 @@ final class Notice {
     json.put("annotations", Labels.read(details));
     json.put("startsAt", time.minus(age).toString());
     json.put("endsAt", time.plus(life).toString());
+    if (found != null) {
+      json.put("generatorURL", FOUND + found);
+    }
     return json;
+  }
+
+  /** Null if the alarm's sender did not say. */
+  static @Nullable Long foundIn(String generatorUrl) {
+    return generatorUrl.matches(FOUND + "[0-9]{1,19}")
+        ? Long.parseUnsignedLong(generatorUrl.substring(FOUND.length()))
+        : null;
   }
 }

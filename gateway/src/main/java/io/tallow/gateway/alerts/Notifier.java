@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +37,17 @@ final class Notifier {
     }
   }
 
-  void resolve(Orphans.Orphan orphan, long sendBy) {
-    sendOnce(
-        new Notice(orphan.subject(), "{}", orphan.age(), Duration.ZERO, sendBy, new BitSet(0)));
+  /** The future completes if an Alertmanager takes the resolution. */
+  CompletableFuture<?> resolve(Orphans.Orphan orphan, long sendBy) {
+    var notice =
+        new Notice(
+            orphan.subject(), "{}", null, orphan.age(), Duration.ZERO, sendBy, new BitSet(0));
+    sendOnce(notice);
+    return notice.taken;
+  }
+
+  void probe() {
+    outboxes.forEach(Outbox::probe);
   }
 
   boolean anyHas(BitSet takers) {
@@ -51,6 +60,10 @@ final class Notifier {
 
   boolean reachesNone() {
     return !outboxes.isEmpty() && outboxes.stream().allMatch(Outbox::isFailing);
+  }
+
+  long nanosWithoutReach() {
+    return outboxes.stream().mapToLong(Outbox::nanosFailing).min().orElse(0);
   }
 
   /** For tenants, who are not told the addresses. */

@@ -6,12 +6,14 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
@@ -41,7 +43,11 @@ final class Orphans {
   /** The others are left for the next reading. */
   private static final int MOST_AT_ONCE = 10_000;
 
-  record Orphan(Notice.Subject subject, Duration age, Duration silence) {}
+  /** A wrong clock may have dated an alarm further back than nanoseconds reach. */
+  private static final Duration OLDEST = Duration.ofDays(3650);
+
+  /** {@code found} is the {@code now()} of a run that found it, if that is known. */
+  record Orphan(Notice.Subject subject, Duration age, Duration silence, @Nullable Long found) {}
 
   private final Loop loop;
   private final Alertmanager source;
@@ -95,9 +101,11 @@ final class Orphans {
             && timeOf(alarm, "updatedAt").isBefore(date.minus(SILENCE))) {
           Map<String, String> labels = new HashMap<>();
           alarm.path("labels").forEachEntry((name, value) -> labels.put(name, value.asString()));
-          Duration age = Duration.between(timeOf(alarm, "startsAt"), date);
+          Duration age =
+              Collections.min(List.of(Duration.between(timeOf(alarm, "startsAt"), date), OLDEST));
           Duration silence = Duration.between(timeOf(alarm, "updatedAt"), date);
-          found.add(new Orphan(Notice.Subject.of(labels), age, silence));
+          Long run = Notice.foundIn(alarm.path("generatorURL").asString(""));
+          found.add(new Orphan(Notice.Subject.of(labels), age, silence, run));
         }
       }
     }

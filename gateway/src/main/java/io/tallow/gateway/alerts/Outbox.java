@@ -25,6 +25,9 @@ final class Outbox {
   private static final int BATCH_CHARACTERS = 256 << 10;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(500);
 
+  /** After a reply this quick, twice the batch is well within a request's time limit. */
+  private static final Duration QUICK = Duration.ofMillis(750);
+
   /** Notices are dated this much early: a second for the rounding of dates, and one for drift. */
   private static final Duration MARGIN = Duration.ofSeconds(2);
 
@@ -39,8 +42,12 @@ final class Outbox {
   /** What the Alertmanager's clock showed at zero of the monotonic time, by its latest reply. */
   private @Nullable Instant clockOrigin;
 
+  /** It is halved after a failure, since a narrow link may not carry a full batch in time. */
+  private int batchNotices = BATCH_NOTICES;
+
   private boolean sending;
   private boolean failing;
+  private long failingSince;
   private long sent;
   private long failures;
 
@@ -63,8 +70,20 @@ final class Outbox {
     }
   }
 
+  /** Finds out whether the Alertmanager takes alarms, though there is none to send. */
+  void probe() {
+    if (!sending) {
+      sending = true;
+      post(List.of(), Instant.EPOCH);
+    }
+  }
+
   boolean isFailing() {
     return failing;
+  }
+
+  long nanosFailing() {
+    return failing ? loop.nanoTime() - failingSince : 0;
   }
 
   long sent() {
@@ -93,11 +112,16 @@ final class Outbox {
   private void post(List<Notice> batch, Instant time) {
     byte[] body =
         Labels.JSON.writeValueAsBytes(batch.stream().map(notice -> notice.toJson(time)).toList());
+    long began = loop.nanoTime();
     loop.adopt(target.post(body))
         .whenComplete((date, failure) -> {
           if (failure != null) {
+            batchNotices = batch.isEmpty() ? batchNotices : Math.ceilDiv(batch.size(), 2);
             failed(batch, TallowException.unwrap(failure).toString());
             return;
+          }
+          if (batch.size() == batchNotices && loop.nanoTime() - began < QUICK.toNanos()) {
+            batchNotices = Math.min(2 * batchNotices, BATCH_NOTICES);
           }
           clockOrigin = date.minusNanos(loop.nanoTime());
           if (!batch.isEmpty() && (date.isBefore(time) || date.isAfter(time.plus(LATEST_REPLY)))) {
@@ -112,7 +136,7 @@ final class Outbox {
     List<Notice> batch = new ArrayList<>();
     long now = loop.nanoTime();
     int length = 0;
-    while (!waiting.isEmpty() && batch.size() < BATCH_NOTICES && length < BATCH_CHARACTERS) {
+    while (!waiting.isEmpty() && batch.size() < batchNotices && length < BATCH_CHARACTERS) {
       Notice next = waiting.pollFirstEntry().getValue();
       if (!next.isStale(now)) {
         batch.add(next);
@@ -128,13 +152,17 @@ final class Outbox {
     }
     failing = false;
     sent += batch.size();
-    batch.forEach(notice -> notice.takers.set(number));
+    for (Notice notice : batch) {
+      notice.takers.set(number);
+      notice.taken.complete(notice);
+    }
     loop.execute(this::send);
   }
 
   private void failed(List<Notice> batch, String cause) {
     if (!failing) {
       LOG.warn("Alertmanager {} takes no alarms: {}", target, cause);
+      failingSince = loop.nanoTime();
     }
     failing = true;
     failures++;

@@ -7,26 +7,30 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which alerts this gateway runs, without a lock or a coordinator (S31). Each alert has a
- * line of gateways on different hosts, by hash. A gateway runs the alert unless two that stand
- * before it have just said that they do. A mistake can therefore only add an evaluator.
+ * <em>line</em> of all gateways, by hash, which begins with one from each host. A gateway runs the
+ * alert unless two that stand before it have just said that they can, or four that they live. So
+ * the alert runs as long as any gateway does, and a mistake can only add an evaluator.
  */
 final class Rota {
   private static final int EVALUATORS = 2;
 
-  /** One more than the hosts that a cluster can lose, and one that restarts meanwhile. */
-  private static final int LINE_LENGTH = 4;
+  /** While Alertmanager is away no gateway is fit, and not all should then run every alert. */
+  static final int MOST_EVALUATORS = 4;
 
   private static final Duration POLL_LIMIT = Duration.ofSeconds(1);
 
@@ -41,14 +45,23 @@ final class Rota {
    */
   record Place(List<Evaluator> ahead, List<Evaluator> others, long catalogIndex, long foundAt) {}
 
+  /** One that has not answered yet is trusted, as if it had just done so. */
   private final class Peer {
-    long fitAt = router.loop().nanoTime();
+    long livedAt = router.loop().nanoTime();
+    long fitAt = livedAt;
     long catalogIndex;
+    boolean hasAnswered;
     boolean asking;
   }
 
+  private record Line(List<Evaluator> ahead, List<Evaluator> others) {}
+
   private final Router router;
   private final Map<Evaluator, Peer> peers = new LinkedHashMap<>();
+
+  /** By the place on the ring at which they begin. */
+  private final Map<Integer, Line> lines = new HashMap<>();
+
   private List<Evaluator> ring = List.of();
 
   Rota(Router router) {
@@ -58,39 +71,39 @@ final class Rota {
   /** A line goes along a ring, so that a gateway asks only its few neighbours. */
   void setGateways(List<Evaluator> all) {
     ring = all.stream().sorted(Comparator.comparingLong(each -> hash(each.name(), 0))).toList();
+    lines.clear();
   }
 
-  /** Null if the line lacks this gateway. */
+  /** Null if the catalog lacks this gateway. */
   @Nullable Place placeIn(String database, String alert) {
-    List<Evaluator> line = lineOf(ring, hash(database, alert));
-    for (int place = 0; place < line.size(); place++) {
-      if (line.get(place).name().equals(router.self().name())) {
-        List<Evaluator> others = new ArrayList<>(line);
-        others.remove(place);
-        return new Place(
-            line.subList(0, place),
-            others,
-            router.mirror().current().index(),
-            router.loop().nanoTime());
-      }
-    }
-    return null;
-  }
-
-  static List<Evaluator> lineOf(List<Evaluator> ring, long alertHash) {
+    long alertHash = hash(database, alert);
     int first =
         IntStream.range(0, ring.size())
             .boxed()
             .max(Comparator.comparingLong(place -> hash(ring.get(place).name(), alertHash)))
             .orElse(0);
+    Line line = lines.computeIfAbsent(first, this::lineFrom);
+    return line.ahead().size() == ring.size()
+        ? null
+        : new Place(
+            line.ahead(),
+            line.others(),
+            router.mirror().current().index(),
+            router.loop().nanoTime());
+  }
+
+  private Line lineFrom(int first) {
     List<Evaluator> line = new ArrayList<>();
     List<Evaluator> onSameHosts = new ArrayList<>();
-    for (int step = 0; step < ring.size() && line.size() < LINE_LENGTH; step++) {
+    Set<String> hosts = new HashSet<>();
+    for (int step = 0; step < ring.size(); step++) {
       Evaluator next = ring.get((first + step) % ring.size());
-      boolean isNewHost = line.stream().noneMatch(each -> each.host().equals(next.host()));
-      (isNewHost ? line : onSameHosts).add(next);
+      (hosts.add(next.host()) ? line : onSameHosts).add(next);
     }
-    return Stream.concat(line.stream(), onSameHosts.stream()).limit(LINE_LENGTH).toList();
+    line.addAll(onSameHosts);
+    Predicate<Evaluator> isOther = each -> !each.name().equals(router.self().name());
+    return new Line(
+        line.stream().takeWhile(isOther).toList(), line.stream().filter(isOther).toList());
   }
 
   static long hash(String database, String alert) {
@@ -102,24 +115,57 @@ final class Rota {
   }
 
   boolean isOnDuty(Place place) {
-    return place.ahead().stream().filter(other -> runs(other, place)).count() < EVALUATORS;
+    // To a gateway that is cut off all others seem dead, and it would fail at every alert.
+    boolean mayStepIn =
+        place.ahead().size() < MOST_EVALUATORS || router.isProbed() || router.isFit();
+    return mayStepIn && !isCovered(place, 0, _ -> {});
   }
 
-  private boolean runs(Evaluator other, Place place) {
-    Peer peer = peers.get(other);
+  /**
+   * Whether enough of those ahead run the alert or would. It looks from the nearest on, and tells
+   * which it has looked at.
+   *
+   * @param spare for each that does not count, how many more it looks at
+   */
+  private boolean isCovered(Place place, int spare, Consumer<Evaluator> seen) {
     long now = router.loop().nanoTime();
     boolean isNew = now - place.foundAt() < TRUST_NANOS;
-    return peer == null
-        ? isNew
-        : now - peer.fitAt < TRUST_NANOS && (isNew || peer.catalogIndex >= place.catalogIndex());
+    int fit = 0;
+    int living = 0;
+    int more = 0;
+    for (Evaluator other : place.ahead().reversed()) {
+      if ((fit >= EVALUATORS || living >= MOST_EVALUATORS) && more-- <= 0) {
+        break;
+      }
+      seen.accept(other);
+      Peer peer = peers.get(other);
+      if (peer == null || (!peer.hasAnswered && now - peer.livedAt < TRUST_NANOS)) {
+        living++;
+        fit++;
+      } else if (now - peer.livedAt < TRUST_NANOS
+          && (isNew || peer.catalogIndex >= place.catalogIndex())) {
+        living++;
+        fit += now - peer.fitAt < TRUST_NANOS ? 1 : 0;
+      } else {
+        more += spare;
+      }
+    }
+    return fit >= EVALUATORS || living >= MOST_EVALUATORS;
   }
 
-  /** Asks those for which this gateway stands by. Call it every second. */
+  /**
+   * Asks those for which this gateway stands by. It asks one more for each that is silent, so a
+   * long row of dead gateways is passed in few steps. Call it every second.
+   */
   void poll(Collection<Place> places) {
     Set<Evaluator> watched = new LinkedHashSet<>();
-    places.stream()
-        .filter(place -> place.ahead().size() >= EVALUATORS)
-        .forEach(place -> watched.addAll(place.ahead()));
+    for (Place place : places) {
+      if (place.ahead().size() >= EVALUATORS) {
+        watched.addAll(
+            place.ahead().reversed().subList(0, Math.min(place.ahead().size(), MOST_EVALUATORS)));
+        var _ = isCovered(place, 1, watched::add);
+      }
+    }
     peers.keySet().retainAll(watched);
     watched.forEach(other -> ask(other, peers.computeIfAbsent(other, _ -> new Peer())));
   }
@@ -132,9 +178,12 @@ final class Rota {
     router
         .call(other.address(), new AlertRequest.IsEvaluating(), POLL_LIMIT)
         .whenComplete((answer, failure) -> {
+          long now = router.loop().nanoTime();
           peer.asking = false;
-          if (failure == null && answer.isFit() && answer.gateway().equals(other.name())) {
-            peer.fitAt = router.loop().nanoTime();
+          if (failure == null && answer.gateway().equals(other.name())) {
+            peer.hasAnswered = true;
+            peer.livedAt = now;
+            peer.fitAt = answer.isFit() ? now : peer.fitAt;
             peer.catalogIndex = answer.catalogIndex();
           }
         });

@@ -1,6 +1,7 @@
 package io.tallow.gateway.alerts;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Alert;
@@ -10,12 +11,16 @@ import io.tallow.wire.AlertRequest.MayEnd;
 import io.tallow.wire.AlertRequest.Objections;
 import io.tallow.wire.CatalogDelta.Evaluator;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * Asks whether a run's result is outdated, before it ends alarms (S31). Only the gateways of an
- * alert's line raise its alarms, so the coordinators are needed only if one of those is silent.
+ * Asks whether a run's result is outdated, before it ends alarms (S31). Only the first living
+ * gateways of an alert's line raise its alarms, so the coordinators are needed only if one up to
+ * those is silent.
  */
 final class SecondOpinion {
   /** A dead gateway delays each resolution by this much. */
@@ -29,20 +34,42 @@ final class SecondOpinion {
    * Gives those of the keys that another gateway has found meanwhile. If the alert has a later
    * definition, the catalog has that by then.
    */
-  static CompletableFuture<List<String>> ask(
+  static CompletableFuture<Set<String>> ask(
       Router router, List<Evaluator> others, Alert alert, long runBegan, List<String> keys) {
     long age = router.loop().nanoTime() - runBegan;
     var question = new MayEnd(alert, router.mirror().current().index(), age, keys);
-    List<CompletableFuture<Objections>> asked =
-        others.stream().map(other -> ask(router, other, question)).toList();
-    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> {
-          List<Objections> all = asked.stream().map(CompletableFuture::join).toList();
-          List<String> found = all.stream().flatMap(each -> each.foundKeys().stream()).toList();
+    return ask(router, others, question, List.of())
+        .thenCompose(all -> {
+          Set<String> found =
+              all.stream().flatMap(each -> each.foundKeys().stream()).collect(toSet());
           return all.stream().noneMatch(Objections::doubtsDefinition)
               ? completedFuture(found)
               : confirmCatalog(router).thenApply(_ -> found);
         });
+  }
+
+  /** Goes down the line in ever larger steps, until all that may run the alert have answered. */
+  private static CompletableFuture<List<Objections>> ask(
+      Router router, List<Evaluator> others, MayEnd question, List<Objections> earlier) {
+    int silent = Collections.frequency(earlier, OF_A_SILENT_ONE);
+    int lacking = Rota.MOST_EVALUATORS - 1 - (earlier.size() - silent);
+    if (lacking <= 0 || earlier.size() == others.size()) {
+      return completedFuture(earlier);
+    }
+    List<CompletableFuture<Objections>> asked =
+        others.stream()
+            .skip(earlier.size())
+            .limit((long) lacking + silent)
+            .map(other -> ask(router, other, question))
+            .toList();
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ ->
+            ask(
+                router,
+                others,
+                question,
+                Stream.concat(earlier.stream(), asked.stream().map(CompletableFuture::join))
+                    .toList()));
   }
 
   private static CompletableFuture<Objections> ask(

@@ -21,7 +21,9 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows, Goal goal)
     REHEARSE,
     /** They stop just short of being sent, since a correction or a block will store them. */
     ADMIT,
-    STORE
+    STORE,
+    /** They are Tallow's own record, which no quota may refuse. */
+    RECORD
   }
 
   public CompletableFuture<?> writeTo(Writer writer, Job job, String database, Executor encoder) {
@@ -40,7 +42,12 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows, Goal goal)
 
   @Override
   public boolean isSent() {
-    return goal == Goal.STORE;
+    return goal == Goal.STORE || goal == Goal.RECORD;
+  }
+
+  @Override
+  public boolean isMetered() {
+    return goal != Goal.RECORD;
   }
 
   @Override

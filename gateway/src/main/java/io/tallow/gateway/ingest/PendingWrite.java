@@ -124,7 +124,8 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     if (changed != null) {
       plan.follow(changed);
     }
-    plan.limitTo(writer.quotas.seriesOf(catalog, plan.database(), nowNanos));
+    plan.limitTo(
+        rows.isMetered() ? writer.quotas.seriesOf(catalog, plan.database(), nowNanos) : null);
     plan.predictWith(writer.usualLines);
     var filled = CompletableFuture.supplyAsync(() -> fillUnlessLate(plan), encoder);
     if (!filled.isDone()) {
@@ -193,7 +194,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
 
   private void charge(WritePlan plan) {
     long rate = plan.database().options().maxSamplesPerSecond();
-    if (rate != chargedAtRate) {
+    if (rate != chargedAtRate && rows.isMetered()) {
       writer.quotas.charge(plan.database(), plan.samples());
       chargedAtRate = rate;
     }

@@ -12,6 +12,11 @@ public interface RowSource {
     return true;
   }
 
+  /** False if the database's quotas neither count nor refuse the rows. */
+  default boolean isMetered() {
+    return true;
+  }
+
   /** Whether no row may be stored while another could yet be refused. */
   default boolean isAllOrNothing() {
     return false;

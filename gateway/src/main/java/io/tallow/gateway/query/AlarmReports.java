@@ -59,7 +59,6 @@ record AlarmReports(Router router, Principal principal) {
     Catalog catalog = router.mirror().current();
     List<Alert> visible =
         catalog.alerts().byId().values().stream()
-            .filter(alert -> !alert.paused())
             .filter(alert -> principal.may(databaseOf(catalog, alert), Backend.Access.READ))
             .sorted(Comparator.comparingLong(Alert::databaseId).thenComparing(Alert::name))
             .toList();
@@ -67,7 +66,8 @@ record AlarmReports(Router router, Principal principal) {
     Map<Long, List<AlertState>> reports = new HashMap<>();
     Consumer<AlertState> note =
         state -> reports.computeIfAbsent(state.alertId(), _ -> new ArrayList<>()).add(state);
-    List<Evaluator> gateways = visible.isEmpty() ? List.of() : catalog.alerts().evaluators();
+    List<Evaluator> gateways =
+        visible.stream().allMatch(Alert::paused) ? List.of() : catalog.alerts().evaluators();
     return CompletableFuture.allOf(
             gateways.stream()
                 .map(gateway ->
@@ -86,7 +86,7 @@ record AlarmReports(Router router, Principal principal) {
                   .flatMap(alert ->
                       rows(
                           databaseOf(catalog, alert),
-                          alert.name(),
+                          alert,
                           reports.getOrDefault(alert.id(), List.of())))
                   .toList());
         });
@@ -97,7 +97,11 @@ record AlarmReports(Router router, Principal principal) {
   }
 
   /** An alarm shows if any evaluator has it. An alert fails if all of them fail. */
-  private static Stream<Row> rows(String database, String name, List<AlertState> reports) {
+  private static Stream<Row> rows(String database, Alert alert, List<AlertState> reports) {
+    String name = alert.name();
+    if (alert.paused()) {
+      return Stream.of(new Row(database, name, null, "paused", null, null, null, ""));
+    }
     String gateways =
         reports.stream().map(AlertState::gateway).sorted().collect(Collectors.joining(","));
     if (reports.isEmpty()) {

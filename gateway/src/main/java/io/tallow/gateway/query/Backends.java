@@ -48,10 +48,10 @@ public final class Backends {
   }
 
   public Backend of(Principal principal) {
-    return of(principal, StallWatcher.NONE);
+    return of(principal, ScanWatcher.NONE);
   }
 
-  public Backend of(Principal principal, StallWatcher stalls) {
-    return new ClusterBackend(this, principal, stalls);
+  public Backend of(Principal principal, ScanWatcher watcher) {
+    return new ClusterBackend(this, principal, watcher);
   }
 }

@@ -57,7 +57,7 @@ final class ClusterBackend implements Backend {
   private final Backends shared;
   private final Router router;
   private final Principal principal;
-  private final StallWatcher stalls;
+  private final ScanWatcher watcher;
   private @Nullable RunningStatement statement;
   private boolean lasting;
   private List<String> recordedAs = List.of();
@@ -67,11 +67,11 @@ final class ClusterBackend implements Backend {
 
   private final EarlyTicket ticket;
 
-  ClusterBackend(Backends shared, Principal principal, StallWatcher stalls) {
+  ClusterBackend(Backends shared, Principal principal, ScanWatcher watcher) {
     this(
         shared,
         principal,
-        stalls,
+        watcher,
         new LockLease(shared.router, principal::hasToken),
         new EarlyTicket(shared.router));
   }
@@ -79,7 +79,7 @@ final class ClusterBackend implements Backend {
   private ClusterBackend(
       Backends shared,
       Principal principal,
-      StallWatcher stalls,
+      ScanWatcher watcher,
       LockLease lease,
       EarlyTicket ticket) {
     this.lease = lease;
@@ -87,7 +87,7 @@ final class ClusterBackend implements Backend {
     this.shared = shared;
     this.router = shared.router;
     this.principal = principal;
-    this.stalls = stalls;
+    this.watcher = watcher;
   }
 
   @Override
@@ -195,7 +195,7 @@ final class ClusterBackend implements Backend {
   @Override
   public CompletableFuture<List<ScanResult>> scan(
       TableSchema table, ScanPlan plan, @Nullable ColumnUse use) {
-    return new StatementScan(shared, statement(), table, plan, use, stalls).start();
+    return new StatementScan(shared, statement(), table, plan, use, watcher).start();
   }
 
   @Override
@@ -245,7 +245,7 @@ final class ClusterBackend implements Backend {
 
   @Override
   public Backend fork() {
-    return new ClusterBackend(shared, principal, stalls, lease, ticket);
+    return new ClusterBackend(shared, principal, watcher, lease, ticket);
   }
 
   @Override
@@ -259,7 +259,8 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<?> write(TableSchema table, InsertedRows rows) {
-    CompletableFuture<?> written = write(new InsertEncoder(table, rows, InsertEncoder.Goal.STORE));
+    var goal = principal.isOfAlerts() ? InsertEncoder.Goal.RECORD : InsertEncoder.Goal.STORE;
+    CompletableFuture<?> written = write(new InsertEncoder(table, rows, goal));
     // The commit that follows a long load within one request needs time of its own.
     return StagedName.is(table.name()) ? written.thenRun(statement()::renewPatience) : written;
   }

@@ -45,7 +45,7 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
 
   private final ScanPlan plan;
   private final @Nullable ColumnUse use;
-  private final StallWatcher stalls;
+  private final ScanWatcher watcher;
   private TableSchema table;
   private @Nullable Deadline retrying;
   private long values;
@@ -58,10 +58,10 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
       TableSchema table,
       ScanPlan plan,
       @Nullable ColumnUse use,
-      StallWatcher stalls) {
+      ScanWatcher watcher) {
     super(statement);
     this.use = use;
-    this.stalls = stalls;
+    this.watcher = watcher;
     this.shared = shared;
     this.router = shared.router;
 
@@ -85,6 +85,7 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
     List<Route> regions = touched.isEmpty() ? List.of(view.routes().getFirst()) : touched;
     statement.limitTo(database);
     shared.statements.poisonGuard().check(statement);
+    watcher.scanning(table, plan);
     values = 0;
     return after(
         database.options().maxConcurrentQueries() == 0
@@ -143,8 +144,8 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
             CorrectionCut later,
             _,
             Long sinceStall)) {
-      if (sinceStall != null) {
-        stalls.stalled(table.name(), sinceStall);
+      if (sinceStall != null && sinceStall == 0) {
+        watcher.stalled(table.name());
       }
       laterCut = later == null ? laterCut : later;
       if (folded != null) {

@@ -35,6 +35,7 @@ public final class Session {
   private boolean keysLiterals = true;
   private boolean ignoresKey;
   private boolean hasReadClock;
+  private @Nullable Clock clock;
   private NewIds.@Nullable Numbering numbering;
   private List<TableSchema> tablesRead = List.of();
   private Supplier<Optional<TimesAsked>> timesAsked = Optional::empty;
@@ -145,6 +146,26 @@ public final class Session {
   /** Whether a single request's statement, or a view in it, names the present, as with now(). */
   public boolean hasReadClock() {
     return hasReadClock;
+  }
+
+  /**
+   * The time of an alert's query.
+   *
+   * @param laterNanos how long ago that was. The rows that are dated since then count too.
+   */
+  public record Clock(long now, long laterNanos) {}
+
+  /** Null if queries go by the backend's time. */
+  public @Nullable Clock clock() {
+    return clock;
+  }
+
+  public boolean looksBack() {
+    return clock != null && clock.laterNanos() > 0;
+  }
+
+  public void setClock(Clock fixed) {
+    clock = fixed;
   }
 
   public void noteClockRead() {

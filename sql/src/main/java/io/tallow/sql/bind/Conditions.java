@@ -6,6 +6,7 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Argument;
+import io.tallow.sql.api.Session;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
@@ -60,7 +61,9 @@ public final class Conditions {
             Expressions.conjuncts(clause.binder("WHERE").bind(part, ValueType.BOOLEAN, place)));
       }
     }
-    return all;
+    // A query that looks back has no template, and a look at the session would spoil one.
+    Session.Clock clock = kept == null ? clause.scope().context().session().clock() : null;
+    return clock == null ? all : LaterRows.admit(all, clock);
   }
 
   private Expression marked(Clause clause, Syntax part, String place) {

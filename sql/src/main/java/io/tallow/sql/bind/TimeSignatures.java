@@ -167,6 +167,9 @@ final class TimeSignatures {
   /** With one argument it counts up to today's midnight. */
   private static Expression age(List<Expression> values, Context context) {
     ZoneId zone = context.zone();
+    if (values.size() == 1) {
+      context.session().noteClockRead();
+    }
     Expression later =
         values.size() == 2
             ? values.getFirst()

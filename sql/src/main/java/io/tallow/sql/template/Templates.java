@@ -68,7 +68,9 @@ public final class Templates {
   public Planned plan(Context context, Tables tables, Query query) {
     Query.Written written = query.written();
     // A description needs the types of all parameters. A block's drafts are no versions yet.
-    boolean isAlone = context.traits().describing() || !tables.areAllStored();
+    // A look at the past has other conditions than its text says.
+    boolean isAlone =
+        context.traits().describing() || !tables.areAllStored() || context.session().looksBack();
     if (written != null && !isAlone) {
       for (Template template : of(written.text())) {
         Planned planned = template.plan(context, tables, written.text());

@@ -1,0 +1,66 @@
+package io.tallow.gateway.alerts;
+
+import io.tallow.gateway.query.ScanWatcher;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.TableSchema;
+import io.tallow.model.scan.ScanPlan;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of an alert's query: the time that it goes by, and what it has read. */
+final class Reading implements ScanWatcher {
+  /** A table with a shorter TTL is a window of its own, even to a query that names no time. */
+  private static final long SHORT_TTL_NANOS = Duration.ofHours(1).toNanos();
+
+  private final Router router;
+
+  /** Its {@code now()}. */
+  final long now;
+
+  /** How long ago that was. The rows that are dated since then count too. */
+  final long laterNanos;
+
+  final Map<Long, String> tables = new LinkedHashMap<>();
+
+  /** False if the result does not depend on {@link #now}. */
+  boolean hasReadClock = true;
+
+  /** Whether a TTL may have taken rows that the query asked for. */
+  boolean mayLackExpiredRows;
+
+  /** A table with a region that refuses writes. */
+  @Nullable String refusingTable;
+
+  /** Goes by the present. */
+  Reading(Router router) {
+    this.router = router;
+    long present = router.checkedWallNanos();
+    // As in a client's query, which could not send more digits back.
+    now = present - Math.floorMod(present, 1000);
+    laterNanos = 0;
+  }
+
+  /** Asks an earlier run's question again, of today's rows. */
+  Reading(Router router, Sighting earlier) {
+    this.router = router;
+    now = earlier.now();
+    laterNanos = Math.max(0, router.checkedWallNanos() - now);
+  }
+
+  @Override
+  public void scanning(TableSchema table, ScanPlan plan) {
+    tables.put(table.id(), table.name());
+    mayLackExpiredRows |=
+        table.ttlNanos() > 0
+            && (plan.minTime() == Long.MIN_VALUE
+                ? table.ttlNanos() < SHORT_TTL_NANOS
+                : plan.minTime() < router.checkedWallNanos() - table.ttlNanos());
+  }
+
+  @Override
+  public void stalled(String table) {
+    refusingTable = table;
+  }
+}

@@ -1,0 +1,155 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An alarm ends when data refutes it, and is held if its rows have only aged out (S31). */
+class HeldAlarmsTest extends AlertStage {
+  private static final String WINDOW = "time > now() - INTERVAL '5 minutes'";
+  private static final String BRIEF = HOT.replace("5 minutes", "15 seconds");
+
+  @Test
+  void anAlarmWhoseRowsAgeOutIsHeldForFiveMinutes() {
+    fire(BRIEF);
+    pass(HOLD_SECONDS + 5);
+    assertThat(resolved).isEmpty();
+    assertThat(rows("SELECT state, error FROM system.alerts").toString())
+        .isEqualTo("[[firing, null]]");
+    pass(15);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "time > now() - INTERVAL '15 seconds'",
+        "time BETWEEN now() - INTERVAL '15 seconds' AND now()",
+        "now() > time AND time > now() - INTERVAL '15 seconds'",
+        "time BETWEEN now() - INTERVAL '15 seconds' AND now() - INTERVAL '1 second'"
+      })
+  void aCoolRowEndsAnAlarmAtOnceWhereverTheWindowEnds(String window) {
+    run("ALTER TABLE t SET (ttl = '30 days')");
+    fire(HOT.replace(WINDOW, window));
+    oil("b", 90);
+    pass(3);
+    oil("a", 10);
+    pass(3);
+    assertThat(manager.firing("hot", "farm")).containsExactly("b");
+    pass(60);
+    assertThat(manager.firing("hot", "farm")).as("held").containsExactly("b");
+    oil("b", 10);
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void aSecondLookLeavesTheWindowOfLaterRunsAsItIs() {
+    String query = HOT.replace(WINDOW, "time BETWEEN now() - INTERVAL '15 seconds' AND now()");
+    fire(query);
+    pass(60);
+    run("INSERT INTO t VALUES ('ahead', now() + INTERVAL '10 seconds', 99)");
+    pass(3);
+    assertThat(rows(query)).isEmpty();
+    assertThat(manager.firing("hot", "farm")).containsExactly("a");
+  }
+
+  @Test
+  void aTtlAsShortAsTheWindowRefutesNothing() {
+    run("ALTER TABLE t SET (ttl = '1 minute')");
+    fire(HOT.replace("5 minutes", "1 minute"));
+    run("CREATE ALERT whole EVERY '1 second' AS " + WITHOUT_WINDOW);
+    pass(HOLD_SECONDS);
+    assertThat(count("t")).isZero();
+    assertThat(resolved).isEmpty();
+    assertThat(manager.firing("whole")).hasSize(1);
+    pass(70);
+    assertThat(rows("SELECT * FROM system.alerts")).isEmpty();
+  }
+
+  @Test
+  void aStepOfEveryClockResolvesNothing() {
+    fire();
+    stage.cluster.machines().forEach(each -> each.shiftWallClock(Duration.ofMinutes(10)));
+    pass(60);
+    assertThat(rows(HOT)).isEmpty();
+    assertThat(resolved).isEmpty();
+  }
+
+  @Test
+  void aSwapForAnEmptyTableResolvesNothingBeforeTheCopy() {
+    fire();
+    run(
+        "CREATE TABLE fresh (farm TEXT, time TIMESTAMPTZ, oil BIGINT, PRIMARY KEY (farm, time))",
+        "ALTER TABLE t RENAME TO old; ALTER TABLE fresh RENAME TO t");
+    pass(60);
+    run("INSERT INTO t SELECT * FROM old");
+    pass(3);
+    assertThat(resolved).isEmpty();
+    oil("a", 10);
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void newGatewaysEndOnlyTheAlarmsThatDataRefutes() {
+    fire(BRIEF);
+    oil("b", 90);
+    pass(2);
+    gateways().forEach(Machine::kill);
+    pass(60);
+    gateways().forEach(stage.cluster::bootIfDown);
+    oil("b", 10);
+    pass(40);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a");
+  }
+
+  @Test
+  void aTruncationRefutes() {
+    fire();
+    run("TRUNCATE t");
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void separateSpikesDoNotAddUpToTheTimeOfFor() {
+    run("CREATE ALERT hot EVERY '1 second' FOR '30 seconds' AS " + BRIEF);
+    for (int spike = 0; spike < 4; spike++) {
+      oil("a", 90);
+      pass(20);
+    }
+    assertThat(rows("SELECT DISTINCT state FROM tallow_alert_history ORDER BY 1").toString())
+        .isEqualTo("[[cleared], [pending]]");
+  }
+
+  @Test
+  void anAlertThatRunsDailyHoldsNoLonger() {
+    oil("a", 90);
+    run("CREATE ALERT hot EVERY '1 day' AS " + BRIEF);
+    pass(30);
+    run("CREATE OR REPLACE ALERT hot EVERY '23 hours' AS " + BRIEF);
+    pass(HOLD_SECONDS - 10);
+    assertThat(manager.firing("hot")).hasSize(1);
+    pass(80);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void aRestartMakesNoEndedAlarmFireAgain() {
+    oil("a", 90);
+    run("CREATE ALERT hot EVERY '1 day' AS " + WITHOUT_WINDOW);
+    pass(5);
+    oil("a", 10);
+    stage.killForAWhile(evaluators().getFirst(), Duration.ofSeconds(1));
+    manager.watch(alarm -> assertThat(manager.fires(alarm) && !resolved.isEmpty()).isFalse());
+    pass(120);
+    run("CREATE OR REPLACE ALERT hot EVERY '1 hour' AS " + WITHOUT_WINDOW);
+    pass(40);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+}

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLException;
 
@@ -32,10 +33,20 @@ final class Retries {
     this.nanoTime = nanoTime;
   }
 
+  /** It begins at the first failure, since an export may have run for long before that. */
+  private final class Patience {
+    private OptionalLong failedAt = OptionalLong.empty();
+
+    boolean hasEnded() {
+      long now = nanoTime.getAsLong();
+      failedAt = OptionalLong.of(failedAt.orElse(now));
+      return now - failedAt.getAsLong() > PATIENCE.toNanos();
+    }
+  }
+
   Reply of(Attempt attempt) throws IOException {
-    long start = nanoTime.getAsLong();
+    var patience = new Patience();
     while (true) {
-      boolean lastTry = nanoTime.getAsLong() - start > PATIENCE.toNanos();
       try {
         Reply reply = attempt.send();
         if (reply.retryable()
@@ -43,7 +54,7 @@ final class Retries {
             && reply.header("Tallow-Repeat").isEmpty()) {
           throw new UnknownOutcomeException(reply.error());
         }
-        if (!reply.retryable() || lastTry) {
+        if (!reply.retryable() || patience.hasEnded()) {
           return reply;
         }
       } catch (ConnectException
@@ -56,7 +67,7 @@ final class Retries {
         if (kind == Kind.ONLY_IF_SAFE && !(lost instanceof GatewayAwayException)) {
           throw new UnknownOutcomeException("no reply came (" + lost + ")");
         }
-        if (lastTry) {
+        if (patience.hasEnded()) {
           throw lost;
         }
       }

@@ -219,8 +219,10 @@ public final class TallowClient {
       HttpResponse<byte[]> response =
           http.send(
               request.build(),
-              head -> new WatchedBody(silence, head.statusCode() == 200 ? sink : null));
-      hasAnswered.set(true);
+              head -> {
+                hasAnswered.set(true);
+                return new WatchedBody(silence, head.statusCode() == 200 ? sink : null);
+              });
       return new Reply(response.statusCode(), response.headers(), response.body());
     } catch (ConnectException refused) {
       if (doubtsItsUrl() && hasAnswered.get()) {

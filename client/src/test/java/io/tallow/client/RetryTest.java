@@ -96,6 +96,42 @@ class RetryTest {
   }
 
   @Test
+  void aLongTryIsFollowedByAWholeMinuteOfRepeats() {
+    var tries = new AtomicInteger();
+    TallowClient.Attempt lost =
+        () -> {
+          tries.incrementAndGet();
+          throw new IOException("lost");
+        };
+    var retries =
+        new Retries(
+            Retries.Kind.REPEATABLE,
+            () -> SECONDS.toNanos(tries.get() == 0 ? 0 : 600 + 25L * tries.get()));
+
+    assertThat(catchThrowable(() -> retries.of(lost))).hasMessage("lost");
+    assertThat(tries).hasValue(4);
+  }
+
+  @Test
+  void aGatewayThatDiedInItsFirstReplyIsNoWrongUrl() throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext(
+        "/sql",
+        exchange -> {
+          answer(exchange, 200, "a,b");
+          exchange.getResponseBody().flush();
+        });
+    server.start();
+    var client =
+        new TallowClient(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
+            .doubtingItsUrl(null);
+
+    assertThat(catchThrowable(() -> client.post("/sql", new byte[0], _ -> server.stop(0))))
+        .isInstanceOf(IOException.class);
+    assertThat(catchThrowable(() -> client.get("/ping"))).isInstanceOf(GatewayAwayException.class);
+  }
+
+  @Test
   void aRepeatedChangeGivesItsKeysAge() throws IOException {
     List<Headers> sent = new CopyOnWriteArrayList<>();
     var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);

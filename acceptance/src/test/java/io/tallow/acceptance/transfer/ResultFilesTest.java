@@ -10,6 +10,9 @@ import io.tallow.client.Programs;
 import io.tallow.client.Reply;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,6 +119,17 @@ class ResultFilesTest {
     TallowClient browser = client.withHeader("Tallow-Late-Error", "inline");
     assertThatThrownBy(() -> browser.post("/sql?format=" + format, query.getBytes(UTF_8)))
         .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void norDoesItOverHttp10() throws IOException {
+    String query = "SELECT md5(n::text), 1 / (300000 - n) FROM generate_series(1, 300000) AS n";
+    try (var socket = new Socket(client.url().getHost(), client.url().getPort())) {
+      String head = "POST /sql?format=csv HTTP/1.0\r\nContent-Length: " + query.length();
+      socket.getOutputStream().write((head + "\r\n\r\n" + query).getBytes(UTF_8));
+      assertThatThrownBy(() -> socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
+          .isInstanceOf(SocketException.class);
+    }
   }
 
   @Test

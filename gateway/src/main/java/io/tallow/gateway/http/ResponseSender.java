@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tallow.gateway.connection.ConnectionMemory;
 import io.tallow.wire.netty.DirectSocket;
@@ -34,6 +36,7 @@ final class ResponseSender {
   private int sentEarly;
   private boolean chunked;
   private boolean channelMayHoldBytes;
+  private boolean resetsOnClose;
 
   ResponseSender(
       HttpConnection connection,
@@ -90,6 +93,7 @@ final class ResponseSender {
     if (request.method().equals("HEAD")) {
       write(head, NO_CONTENT, done);
     } else {
+      resetOnClose(rest != null && !chunked);
       write(head, response.content(), rest == null ? done : () -> sendRest(rest, done));
     }
   }
@@ -122,14 +126,29 @@ final class ResponseSender {
             (piece, failure) -> {
               if (failure != null) {
                 // The status has gone out. Breaking off is the one sign that no client can miss.
-                write("", Response.of(failure, false).content(), channel::close);
+                write("", Response.of(failure, false).content(), this::breakOff);
               } else if (piece.isPresent()) {
                 write("", piece.get(), () -> sendRest(rest, done));
               } else {
+                resetOnClose(false);
                 write(chunked ? "0\r\n\r\n" : "", NO_CONTENT, done);
               }
             },
             channel.eventLoop());
+  }
+
+  /** Without chunks, an orderly end marks a whole reply. The kernel also resets if we die. */
+  private void resetOnClose(boolean wanted) {
+    if (wanted != resetsOnClose && channel.isOpen()) {
+      resetsOnClose = wanted;
+      channel.config().setOption(ChannelOption.SO_LINGER, wanted ? 0 : -1);
+    }
+  }
+
+  /** It passes by the handlers, since TLS would announce an orderly end. */
+  private void breakOff() {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    var _ = resetsOnClose && first != null ? first.close() : channel.close();
   }
 
   private void write(String text, ByteBuffer content, Runnable then) {

@@ -23,7 +23,7 @@ final class AdmittedRows extends ForwardingRows {
   private final List<TableColumn> columns;
   private final int[] required;
   private final Predicate<Row> isTooLong;
-  private final long start = System.nanoTime();
+  private long start;
   private Instant oldest = Instant.MIN;
   private boolean skipsExpired;
 
@@ -40,6 +40,7 @@ final class AdmittedRows extends ForwardingRows {
 
   /** Refuses the rows that are past a TTL at the server's time, or leaves them out. */
   void expire(Duration ttl, Instant now, boolean skip) {
+    start = System.nanoTime();
     skipsExpired = skip;
     oldest =
         now.minus(ttl)

@@ -4,6 +4,7 @@ import io.tallow.client.Sql;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -63,12 +64,7 @@ record TableImport(TallowClient client, String database, String table, Progress 
     var writer = new LineWriter(file.shape());
     inserts.requireAbleGateway();
     var rows = new AdmittedRows(file, row -> inserts.isTooLong(row) && writer.write(row).isEmpty());
-    if (existing.isPresent() && !existing.get().ttl().isZero()) {
-      rows.expire(
-          existing.get().ttl(),
-          client.execute(database, "SELECT now()").time(0, 0),
-          options.skipBadRows);
-    }
+    expire(rows, existing, options);
     if (options.merge || !rows.shape().hasKey()) {
       rows.forEach(row -> row, _ -> {}); // Reading a row checks its values.
     } else {
@@ -78,6 +74,11 @@ record TableImport(TallowClient client, String database, String table, Progress 
       createDatabaseIfMissing(client, database);
       progress.note(rows.shape().createStatement());
       client.execute(database, rows.shape().createStatement());
+      // Only now is the TTL known that the table takes from its database.
+      if (expire(rows, StoredTable.find(client, database, table), options)
+          && !options.skipBadRows) {
+        rows.forEach(row -> row, _ -> {});
+      }
     } else {
       requireKnownTags(existing.get().shape(), rows.shape());
       new ConstraintCheck(client, database, existing.get(), rows, options.merge, progress).run();
@@ -92,6 +93,16 @@ record TableImport(TallowClient client, String database, String table, Progress 
       progress.note("times without an offset were taken as UTC, since no --zone was given");
     }
     return sent;
+  }
+
+  /** Returns whether the table has a TTL. */
+  private boolean expire(AdmittedRows rows, Optional<StoredTable> stored, CsvOptions options)
+      throws IOException {
+    Duration ttl = stored.map(StoredTable::ttl).orElse(Duration.ZERO);
+    if (!ttl.isZero()) {
+      rows.expire(ttl, client.execute(database, "SELECT now()").time(0, 0), options.skipBadRows);
+    }
+    return !ttl.isZero();
   }
 
   /** Asks first, because a token that may write to a database may not create it. */

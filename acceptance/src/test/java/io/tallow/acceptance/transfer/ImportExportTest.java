@@ -403,6 +403,22 @@ class ImportExportTest {
   }
 
   @Test
+  void aNewTablesTtlIsCheckedBeforeAnyRowIsStored() throws IOException {
+    client.execute(null, "CREATE DATABASE brief WITH (ttl = '1 day')");
+    Path file = file("aged.csv", "time,x\n" + Instant.now() + ",1\n2020-01-01T00:00:00Z,2\n");
+    var command = new ArrayList<>(List.of("import", file.toString(), "--db=brief"));
+    command.addAll(List.of("--url=" + client.url(), "--table=strict"));
+    assertThatThrownBy(() -> Programs.run(Programs.tallow(command)))
+        .hasMessageContaining("--skip-bad-rows");
+    assertThat(client.execute("brief", "SELECT x FROM strict").size()).isZero();
+
+    command.set(command.size() - 1, "--table=lenient");
+    command.add("--skip-bad-rows");
+    Programs.run(Programs.tallow(command));
+    assertThat(client.execute("brief", "SELECT x FROM lenient").size()).isOne();
+  }
+
+  @Test
   void anImportOfLinesRefusesOnlyThoseThatMayBePartOfAString() throws IOException {
     Path file =
         file(

@@ -252,9 +252,15 @@ public sealed interface SchemaChange {
    * made or emptied.
    *
    * @param regions 0 for the database's default
+   * @param hasRows whether the block has written to it, so that it must not be made afresh
    */
   @Since(5)
-  record StageTable(String database, TableSchema definition, int regions) implements SchemaChange {}
+  record StageTable(
+      String database,
+      TableSchema definition,
+      int regions,
+      @Since(value = 7, hint = true) boolean hasRows)
+      implements SchemaChange {}
 
   /**
    * In a block, gives a table that it has made or emptied the rows of a staged one.

@@ -4,6 +4,7 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.KeyRange;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.SeenTable;
 import io.tallow.model.TableSchema;
 import io.tallow.model.draft.SchemaEditor;
 import io.tallow.model.version.Since;
@@ -35,6 +36,10 @@ sealed interface CreateTable extends Task {
       // A staged table gets its rollups when the block commits.
       TableSchema wanted = request.definition().withRollups(List.of());
       Table present = context.catalog().findTable(databaseId, wanted.name());
+      if (present == null && request.hasRows()) {
+        throw SeenTable.conflict(
+            "the transaction's rows were discarded while their gateway was out of reach");
+      }
       if (present == null) {
         return prepare(
             context, SchemaEditor.transplant(wanted, context.state().nextId(), databaseId));

@@ -265,7 +265,9 @@ final class BlockBackend extends ForwardingBackend {
             .withExpiry(table.ttlNanos(), Long.MIN_VALUE);
     Block.Position begun = block.position();
     return cluster
-        .changeSchema(new SchemaChange.StageTable(database.name(), definition, regions), null)
+        .changeSchema(
+            new SchemaChange.StageTable(database.name(), definition, regions, present != null),
+            null)
         .thenApply(_ -> {
           if (!block.position().equals(begun)) {
             throw Session.cancelled();

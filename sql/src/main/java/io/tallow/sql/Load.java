@@ -23,6 +23,7 @@ import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.micros.StoredTimes;
 import io.tallow.sql.modify.Constraints;
 import io.tallow.sql.modify.PreparedRows;
+import io.tallow.sql.modify.UpsertedKeys;
 import io.tallow.sql.run.Draining;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.TableName;

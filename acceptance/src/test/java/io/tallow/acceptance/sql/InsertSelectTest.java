@@ -153,4 +153,12 @@ class InsertSelectTest extends InDatabase {
     run(upsert.formatted(800_000));
     refuse(upsert.formatted(800_001), "21000", "a second time");
   }
+
+  @Test
+  void soIsOneInACopyThatKeepsStoredValues() throws SQLException {
+    run("CREATE TABLE kept (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)");
+    refuse(
+        "INSERT INTO kept SELECT to_timestamp(n % 170000), n FROM generate_series(1, 170001) n ON CONFLICT (time) DO UPDATE SET n = coalesce(kept.n, EXCLUDED.n)",
+        "21000", "a second time");
+  }
 }

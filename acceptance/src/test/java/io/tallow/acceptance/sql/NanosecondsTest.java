@@ -368,6 +368,16 @@ class NanosecondsTest {
     assertFinds("true", 1L, 3L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ON CONFLICT (k, time) DO UPDATE SET v = coalesce(t.v, EXCLUDED.v)"})
+  void aRowFromAnotherTableIsNotTakenForItsNeighbour(String conflict) throws SQLException {
+    run("CREATE TABLE old (time timestamptz, k text, v bigint, PRIMARY KEY (k, time))");
+    run("INSERT INTO old VALUES (" + READ + ", 'a', 9)");
+    assertThatThrownBy(() -> run("INSERT INTO t SELECT * FROM old " + conflict))
+        .hasMessageContaining("a few nanoseconds later");
+    assertFinds("true", 1L, 2L, 3L);
+  }
+
   @Test
   void aCopyTellsSeriesApartByTagsOfAnyType() throws SQLException, IOException {
     run(

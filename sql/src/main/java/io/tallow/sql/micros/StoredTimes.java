@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives the rows of one INSERT or COPY the stored times that their client means. A PostgreSQL
  * client reads .123456389 as .123456, so a row that it sends with .123456 corrects the row of that
- * series within that microsecond. If there are several such rows, the statement is refused.
+ * series within that microsecond. If there are several such rows, the statement is refused. It is
+ * also refused if its rows come from a table, which may hold a driver's copy of that time or
+ * another event just beside it.
  *
  * <p>A few rows of one region are simply sent, and their owner refuses them if it has such times.
  * Others cost one scan of the time column, and a second if the first finds nanoseconds. The scans
@@ -61,17 +63,19 @@ public final class StoredTimes {
   }
 
   /** Gives the rows with their stored times. */
-  public CompletableFuture<InsertedRows> match(TableSchema table, InsertedRows rows) {
+  public CompletableFuture<InsertedRows> match(
+      TableSchema table, InsertedRows rows, boolean areFromTables) {
     IntFunction<RowKey> keys = row -> RowKey.of(rows.columnsOf(row), rows.valuesOf(row));
     if (!session.readsMicroseconds() || !table.hasTime()) {
       return completedFuture(rows);
     }
     return work(rows, () -> KeyArea.around(table, rows, withoutNanoseconds))
-        .thenCompose(area -> area.rows() == 0 ? completedFuture(rows) : match(area, rows, keys));
+        .thenCompose(area ->
+            area.rows() == 0 ? completedFuture(rows) : match(area, rows, keys, areFromTables));
   }
 
   private CompletableFuture<InsertedRows> match(
-      KeyArea area, InsertedRows rows, IntFunction<RowKey> keys) {
+      KeyArea area, InsertedRows rows, IntFunction<RowKey> keys, boolean areFromTables) {
     return area.hasNanoseconds(session.backend())
         .thenCompose(found -> {
           if (!found) {
@@ -87,7 +91,12 @@ public final class StoredTimes {
                   .filter(key -> key.time() % MICROSECOND == 0)
                   .toList();
           return area.forEachNamedRow(session.backend(), whole, stored -> note(stored, times))
-              .thenApply(_ -> new Matched(rows, keys, times, false));
+              .thenApply(_ -> {
+                if (areFromTables) {
+                  times.forEach(this::requireExact);
+                }
+                return new Matched(rows, keys, times, false);
+              });
         });
   }
 
@@ -99,6 +108,16 @@ public final class StoredTimes {
           "the time %s names several rows of one series, which differ only in nanoseconds; read their times as time::text, and correct them over HTTP"
               .formatted(
                   ValueText.format(ValueType.TIMESTAMP, sent.time(), session.settings().zone())));
+    }
+  }
+
+  private void requireExact(RowKey copied, long stored) {
+    if (copied.time() != stored) {
+      throw new TallowException(
+          ErrorCode.CARDINALITY_VIOLATION,
+          "a row copied at %s may mean the stored row a few nanoseconds later, or be another; correct that row with UPDATE ... FROM, or send the statement over HTTP to keep both"
+              .formatted(
+                  ValueText.format(ValueType.TIMESTAMP, copied.time(), session.settings().zone())));
     }
   }
 

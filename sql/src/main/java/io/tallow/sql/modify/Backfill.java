@@ -1,5 +1,6 @@
 package io.tallow.sql.modify;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -9,11 +10,13 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.KeyedTry;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.bind.Targets;
 import io.tallow.sql.catalog.Catalog;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.plan.Plan;
@@ -47,6 +50,7 @@ final class Backfill {
   private long heldValues;
   private final Modification.Upsert upsert;
   private final @Nullable String key;
+  private final @Nullable UpsertedKeys keys;
   private @Nullable KeyedTry own;
   private boolean isLarge;
   private long stored;
@@ -54,12 +58,15 @@ final class Backfill {
   Backfill(
       Session session,
       Modification.Upsert upsert,
+      Targets targets,
       @Nullable String key,
       Function<List<List<Constant>>, CompletableFuture<Effect>> effects) {
     this.session = session;
     this.upsert = upsert;
     this.key = key;
     this.effects = effects;
+    boolean updates = !requireNonNull(upsert.conflict()).assignments().isEmpty();
+    this.keys = updates ? new UpsertedKeys(session.backend(), targets) : null;
   }
 
   /**
@@ -88,11 +95,22 @@ final class Backfill {
   CompletableFuture<Result> run(
       Plan source, List<TableSchema> tables, Function<Effect, CompletableFuture<Result>> whole) {
     List<ValueType> types = source.types();
-    return Draining.forEach(Edits.pagesOf(session, source, tables), page -> take(types, page, 0))
+    Reservation memory = session.backend().reserve(session.database());
+    return Draining.forEach(
+            Edits.pagesOf(session, source, tables),
+            page -> noteKeys(page, memory).thenCompose(_ -> take(types, page, 0)))
+        .thenCompose(
+            _ -> keys == null ? completedFuture(this) : keys.requireDistinct().thenApply(_ -> this))
+        .whenComplete((_, _) -> memory.close())
         .thenCompose(_ -> isLarge ? storePiece() : completedFuture(true))
         .exceptionallyCompose(failure -> isLarge ? fail(failure) : failedFuture(failure))
         .thenCompose(
             _ -> isLarge ? succeed() : effects.apply(List.copyOf(held)).thenCompose(whole));
+  }
+
+  /** A piece finds only the keys that it repeats itself. */
+  private CompletableFuture<?> noteKeys(Page page, Reservation memory) {
+    return keys == null ? completedFuture(page) : keys.add(page, memory);
   }
 
   private CompletableFuture<?> takeKey() {

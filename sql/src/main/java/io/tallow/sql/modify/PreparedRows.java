@@ -86,7 +86,7 @@ public final class PreparedRows {
 
   private CompletableFuture<?> matchTimes() {
     unmatched = null;
-    return times.match(table, rows).thenAccept(matched -> rows = matched);
+    return times.match(table, rows, rows.areFromTables()).thenAccept(matched -> rows = matched);
   }
 
   /** A row that exists gets no defaults, and may leave out a NOT NULL field. */

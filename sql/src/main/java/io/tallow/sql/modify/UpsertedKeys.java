@@ -1,4 +1,4 @@
-package io.tallow.sql;
+package io.tallow.sql.modify;
 
 import io.tallow.model.ColumnRole;
 import io.tallow.model.memory.MemoryBudget.Reservation;
@@ -11,12 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** The keys that a load with ON CONFLICT DO UPDATE has met. It may meet each only once. */
-final class UpsertedKeys {
+public final class UpsertedKeys {
   private final KeyHash key;
   private final ClashSearch search;
   private long rows;
 
-  UpsertedKeys(Backend backend, Targets targets) {
+  public UpsertedKeys(Backend backend, Targets targets) {
     key =
         new KeyHash(
             IntStream.range(0, targets.columns().size())
@@ -25,7 +25,7 @@ final class UpsertedKeys {
     search = new ClashSearch(backend, Targets::repeatedKey);
   }
 
-  CompletableFuture<?> add(Page page, Reservation memory) {
+  public CompletableFuture<?> add(Page page, Reservation memory) {
     long before = search.bytes();
     for (int row = 0; row < page.size(); row++) {
       search.add(key, page, row, rows++);
@@ -34,7 +34,7 @@ final class UpsertedKeys {
     return search.makeRoom();
   }
 
-  CompletableFuture<?> requireDistinct() {
+  public CompletableFuture<?> requireDistinct() {
     return search.finish();
   }
 }

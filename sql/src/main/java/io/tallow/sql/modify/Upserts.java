@@ -67,6 +67,7 @@ final class Upserts implements Reading {
   private final BoundUpsert bound;
   private final NewRows completion;
   private final boolean readsOwnTable;
+  private final boolean readsTables;
 
   /** False if ON CONFLICT names a unique index, so that a taken primary key is an error. */
   private final boolean mergesByKey;
@@ -78,6 +79,7 @@ final class Upserts implements Reading {
       InsertSelect select = InsertSelect.bind(context, tables, ids, query);
       targets = select.targets();
       readsOwnTable = select.read().contains(targets.table());
+      readsTables = !select.read().isEmpty();
       work =
           (key, finish) -> {
             Plan source =
@@ -87,7 +89,7 @@ final class Upserts implements Reading {
                     && upsert.returning().isEmpty()
                     && !readsOwnTable()
                     && !session.defers(select.targets().table())
-                ? new Backfill(session, upsert, key, this::effectOfRows)
+                ? new Backfill(session, upsert, select.targets(), key, this::effectOfRows)
                     .run(source, tables.named(), finish)
                 : Edits.rowsOf(session, source, tables.named())
                     .thenCompose(this::effectOfRows)
@@ -101,6 +103,7 @@ final class Upserts implements Reading {
               (Statement.Insert) upsert.insert());
       targets = values.targets();
       readsOwnTable = false;
+      readsTables = false;
       work =
           (_, finish) ->
               effectOf(
@@ -266,7 +269,7 @@ final class Upserts implements Reading {
 
     session.backend().keepCancellable();
     return new StoredTimes(session)
-        .match(table, new GivenRows(targets.used(), rows, 0, false))
+        .match(table, new GivenRows(targets.used(), rows, 0, false), readsTables)
         .thenCompose(matched ->
             session
                 .backend()

@@ -11,7 +11,6 @@ import io.tallow.procedure.Executor;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Metric;
-import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -129,7 +128,7 @@ public final class MoveBudget {
       quietUntil = now + AFTER_A_FAILOVER.toNanos();
     }
     long live = state.leases().all().stream().filter(Lease::isLive).count();
-    mostAreDone = 4 * (live - opening.size()) >= 3L * state.nodes(Role.STORAGE).size();
+    mostAreDone = 4 * (live - opening.size()) >= 3 * fitness.countStorageNodesInUse();
     isForRescuesOnly = mustWait(Cure.BALANCE);
     freeOn.clear();
     long atEase =

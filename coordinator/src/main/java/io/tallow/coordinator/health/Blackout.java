@@ -2,10 +2,10 @@ package io.tallow.coordinator.health;
 
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
-import io.tallow.wire.Role;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,7 @@ final class Blackout {
     }
   }
 
-  void follow(Predicate<Lease> canServe) {
+  void follow(Predicate<Lease> canServe, LongSupplier nodesInUse) {
     if (state.leases().all().stream()
         .noneMatch(lease -> lease.isLive() && liveness.isUp(lease.node().name()))) {
       // Nodes that have returned may all be late at once, which makes none of them a survivor.
@@ -76,7 +76,7 @@ final class Blackout {
       returned = null;
     }
     if (returned != null) {
-      countServing(returned, canServe);
+      countServing(returned, canServe, nodesInUse.getAsLong());
     }
   }
 
@@ -95,13 +95,12 @@ final class Blackout {
     return health.isCold(host) || host.nodes.stream().anyMatch(health::isUp);
   }
 
-  private void countServing(Set<String> started, Predicate<Lease> canServe) {
+  private void countServing(Set<String> started, Predicate<Lease> canServe, long all) {
     long serving =
         state.leases().all().stream()
             .filter(lease -> lease.id() >= survivorsBelow && canServe.test(lease))
             .count();
-    int all = state.nodes(Role.STORAGE).size();
-    mostServe = 4 * started.size() >= 3 * all && 2 * serving > all;
+    mostServe = 4L * started.size() >= 3 * all && 2 * serving > all;
     if (mostServe && 10 * serving >= 9L * all) {
       nearlyAllServeSince = Math.min(nearlyAllServeSince, health.now);
     }

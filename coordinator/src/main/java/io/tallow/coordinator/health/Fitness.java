@@ -144,8 +144,16 @@ public final class Fitness {
     return canOpen(lease) && liveness.isHealthy(lease.node().name());
   }
 
-  /** The same, though it may be unable to write. */
-  public boolean canOpen(Lease lease) {
+  /**
+   * Whether it could be given a region that has no owner. On full disks no node can write, and the
+   * drops that would end that need regions to have owners.
+   */
+  public boolean canTakeRegions(Lease lease) {
+    return state.roomOf(lease) > 0 && (canServe(lease) || (canOpen(lease) && areDisksFull()));
+  }
+
+  /** Whether it could open a region, though it may be unable to write. */
+  private boolean canOpen(Lease lease) {
     String node = lease.node().name();
     return lease.isLive()
         && !lease.segments().isEmpty()
@@ -161,6 +169,11 @@ public final class Fitness {
   /** The disk nodes that answer and are not being drained. */
   public List<Node> disksFullOrNot() {
     return state.nodes(Role.DISK).stream().filter(this::isUsableButMayBeFull).toList();
+  }
+
+  /** Leaves out the drained ones, which may be switched off for long. */
+  public long countStorageNodesInUse() {
+    return state.nodes(Role.STORAGE).stream().filter(node -> !node.draining()).count();
   }
 
   /** Whether enough disk nodes answer, but too few of them take writes. */
@@ -216,7 +229,7 @@ public final class Fitness {
 
   /** Call it whenever the verdicts have been brought up to date. */
   void review() {
-    blackout.follow(this::canServe);
+    blackout.follow(this::canServe, this::countStorageNodesInUse);
     Map<Role, Verdicts> verdicts = new EnumMap<>(Role.class);
     List<String> impaired = new ArrayList<>();
     for (NodeWatch node : health.nodes()) {

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Finds the hosts that are <em>jammed</em>: they answer probes and pings, but lose full packets, as
  * behind a port with too small an MTU. No relay helps such a host, and it cannot flush for a move.
  *
- * <p>When a node misses a peer that answers the leader, a <em>trial</em> sends large packets to
- * that peer's host and back. The host is jammed after two trials in a row have timed out while it
- * answered, if another host has passed one meanwhile. It stays so until it passes.
+ * <p>When a node misses a peer that answers the leader, a <em>trial</em> sends large packets to the
+ * host of one of them and back. The host is jammed after two trials in a row have timed out while
+ * it answered, if another host has passed one meanwhile. It stays so until it passes.
  */
 final class PacketTrials {
   private static final Duration LIMIT = Duration.ofSeconds(2);
@@ -30,6 +30,7 @@ final class PacketTrials {
   private final String ownHost;
   private final Set<HostWatch> onTrial = new HashSet<>();
   private long suspectedAt = Health.NEVER;
+  private boolean isObserversTurn;
 
   PacketTrials(Term term, Health health, String ownHost) {
     this.term = term;
@@ -37,7 +38,15 @@ final class PacketTrials {
     this.ownHost = ownHost;
   }
 
-  void suspect(@Nullable NodeWatch node) {
+  /** Either end may be at fault, and thousands may miss one peer, so the two kinds take turns. */
+  void suspect(@Nullable NodeWatch observer, @Nullable NodeWatch missed) {
+    if (missed != null && health.isUp(missed)) {
+      suspect(isObserversTurn ? observer : null);
+    }
+    suspect(missed);
+  }
+
+  private void suspect(@Nullable NodeWatch node) {
     if (node != null
         && health.now - suspectedAt > BETWEEN_SUSPECTS
         && health.now - node.host.triedAt > BETWEEN_TRIALS_OF_A_HOST
@@ -46,6 +55,7 @@ final class PacketTrials {
         && answeringOn(node.host) != null
         && onTrial.add(node.host)) {
       suspectedAt = health.now;
+      isObserversTurn = !isObserversTurn;
       begin(node.host, false);
     }
   }

@@ -446,7 +446,7 @@ public final class Prober {
       hurry(peer);
     }
     if (Feature.PACKET_TRIALS.isOn(committed.version())) {
-      trials.suspect(peer);
+      trials.suspect(health.find(observer), peer);
     }
   }
 

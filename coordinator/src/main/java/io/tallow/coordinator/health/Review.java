@@ -23,8 +23,14 @@ import org.jspecify.annotations.Nullable;
  * host's own pauses, and service against the node's peers.
  */
 final class Review {
-  /** The longest that any verdict, or any failover, is put off. */
+  /** The longest wait for something that no client needs, such as a node without regions. */
   static final long LONGEST_WAIT = 30 * SECOND;
+
+  /**
+   * The longest that a failover which could finish is put off, for all reasons together. The rest
+   * of the promised 30 s is for the failover itself.
+   */
+  static final long LONGEST_EXCUSE = 25 * SECOND;
 
   private static final int TIMES_THE_USUAL = 4;
   private static final double LOAD_AVERAGED_OVER = 3.0 * SECOND;
@@ -158,7 +164,7 @@ final class Review {
    * A leader that has just started may take longer to connect to all than it would wait for one.
    */
   private boolean mayAwaitItsHandshake(NodeWatch node) {
-    long allowed = Math.min(2 * health.commonPause, LONGEST_WAIT);
+    long allowed = Math.min(2 * health.commonPause, LONGEST_EXCUSE);
     return allowed > health.patience
         && node.reply == null
         && !node.isDead()

@@ -1,5 +1,7 @@
 package io.tallow.coordinator.health;
 
+import static java.util.function.Predicate.not;
+
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
@@ -14,8 +16,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,8 +122,12 @@ public final class Watchdog {
     anyDoomed = !doomed.isEmpty();
     if (anyDoomed) {
       long split = silenceOfMany();
-      boolean anyHasRoom = state.leases().all().stream().anyMatch(this::hasRoom);
-      doomed.forEach(lease -> revokeOrSpare(lease, anyHasRoom && !isSplitOff(lease, split)));
+      Set<Lease> lost = Set.copyOf(doomed);
+      boolean hasSuccessors =
+          state.leases().all().stream()
+              .filter(fitness::canTakeRegions)
+              .anyMatch(not(lost::contains));
+      doomed.forEach(lease -> revokeOrSpare(lease, excuseFor(lease, hasSuccessors, split)));
     }
   }
 
@@ -134,10 +142,24 @@ public final class Watchdog {
   }
 
   /** A failover that cannot finish could only stop a node that may still be serving. */
-  private void revokeOrSpare(Lease lease, boolean hasSuccessors) {
+  private @Nullable String excuseFor(Lease lease, boolean hasSuccessors, long silenceOfMany) {
+    if (!liveness.canSeal(lease)) {
+      return "too few of its log's disk nodes answer";
+    }
+    if (!hasSuccessors) {
+      return "no other storage node could take its regions";
+    }
+    return isSplitOff(lease, silenceOfMany) ? "the network seems to have split" : null;
+  }
+
+  private void revokeOrSpare(Lease lease, @Nullable String excuse) {
     NodeWatch node = liveness.watch(lease);
     long now = health.now;
-    if (!hasSuccessors || !liveness.canSeal(lease)) {
+    if (excuse != null) {
+      node.finding =
+          new Finding(
+              node.finding.verdict(),
+              node.finding.reason() + "; it keeps its regions, since " + excuse);
       // What ends the wait may bring this node back too, so it then gets as long again, or 2 s.
       // That is for all its waits together, or hosts that keep pausing would renew it for ever.
       long longer = Math.max(now, node.sparedUntil) + 2 * Health.REVIEW_PERIOD.toNanos();
@@ -161,10 +183,6 @@ public final class Watchdog {
             });
   }
 
-  private boolean hasRoom(Lease lease) {
-    return fitness.canServe(lease) && state.roomOf(lease) > 0;
-  }
-
   /**
    * When many hosts fall silent, the network has more likely split. Their regions would swamp the
    * rest for far longer than such a split tends to last. But a split does not explain a node that
@@ -172,7 +190,9 @@ public final class Watchdog {
    */
   private boolean isSplitOff(Lease lease, long silenceOfMany) {
     long deadFor = health.now - liveness.watch(lease).deadSince;
-    return health.isSilent(silenceOfMany) && deadFor <= silenceOfMany + health.silence;
+    return health.isSilent(silenceOfMany)
+        && deadFor <= silenceOfMany + health.silence
+        && health.now - liveness.watch(lease).silentFrom < Review.LONGEST_EXCUSE;
   }
 
   private long silenceOfMany() {
@@ -182,9 +202,18 @@ public final class Watchdog {
 
   private long unexplainedSilence(HostWatch host) {
     long silence = Math.max(0, health.now - Math.min(host.silentFrom, host.unreportedFrom));
-    return silence > Review.LONGEST_WAIT || host.nodes.stream().anyMatch(node -> node.gone)
+    return silence == 0
+            || silence > Review.LONGEST_EXCUSE
+            || host.nodes.stream().anyMatch(node -> node.gone)
+            || host.nodes.stream().noneMatch(this::wasInUse)
         ? 0
         : silence;
+  }
+
+  /** To each new leader, a host that has long been off falls silent anew. */
+  private boolean wasInUse(NodeWatch node) {
+    return leaseOf(node).anyMatch(this::hasRegions)
+        || (node.reply != null && !isDraining(node.identity.name()));
   }
 
   private boolean isDoomed(Lease lease) {

@@ -98,9 +98,7 @@ public final class OwnerChooser {
     if (chooser != null || !fitness.areDisksFull()) {
       return chooser;
     }
-    // No node can write, and the drops that would end that need regions to have owners.
-    Predicate<Lease> open = wanted.and(fitness::canOpen).and(lease -> state.roomOf(lease) > 0);
-    return firstWithRoom(state, List.of(open), count);
+    return firstWithRoom(state, List.of(wanted.and(fitness::canTakeRegions)), count);
   }
 
   private static @Nullable OwnerChooser firstWithRoom(

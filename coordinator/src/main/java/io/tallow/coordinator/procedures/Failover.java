@@ -111,10 +111,8 @@ public sealed interface Failover extends Task {
     private static Map<Long, Long> atHome(Context context, String name, List<Region> regions) {
       Node node = context.state().findNode(name);
       Lease home = node == null ? null : context.state().leases().findLive(node.lease());
-      Fitness fitness = context.fitness();
       Map<Long, Long> owners = new LinkedHashMap<>();
-      if (home != null
-          && (fitness.canServe(home) || (fitness.canOpen(home) && fitness.areDisksFull()))) {
+      if (home != null && context.fitness().canTakeRegions(home)) {
         regions.stream()
             .limit(context.state().roomOf(home))
             .forEach(region -> owners.put(region.id(), home.id()));

@@ -20,9 +20,11 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +51,10 @@ public final class NettyNetwork implements Network {
   private final ConnectionSharing sharing = new ConnectionSharing();
 
   private final Map<Lane, Outbound> connections = new HashMap<>();
+
+  /** The lanes whose calls went to a stand-in when their last connection closed. */
+  private final Set<Lane> unopened = new HashSet<>();
+
   private long lookedForIdleAt = System.nanoTime();
 
   private @Nullable InetSocketAddress source;
@@ -211,12 +217,26 @@ public final class NettyNetwork implements Network {
               lane.to(),
               lane.traffic(),
               keepAlives,
-              () -> connections.remove(lane));
+              () -> closed(lane),
+              () -> standInFor(lane));
       connections.put(lane, connection);
-      connection.open(source);
+      connection.open(source, unopened.remove(lane));
     }
     connection.noteUse();
     return connection;
+  }
+
+  private void closed(Lane lane) {
+    if (!Objects.requireNonNull(connections.remove(lane)).wasGreeted()
+        && standInFor(lane) != null) {
+      unopened.add(lane);
+    }
+  }
+
+  private @Nullable Outbound standInFor(Lane lane) {
+    Outbound usual =
+        lane.traffic() == Traffic.BULK ? connections.get(new Lane(lane.to(), Traffic.USUAL)) : null;
+    return usual != null && usual.wasGreeted() ? usual : null;
   }
 
   /** Without this, a node would in the end be connected to all that it has ever called. */

@@ -24,9 +24,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One connection to another node, and the calls in flight on it. Once closed it stays closed. */
+/**
+ * One connection to another node, and the calls in flight on it. Once closed it stays closed.
+ *
+ * <p>If it cannot be opened, its calls go to a <em>stand-in</em>, where there is one: another
+ * connection to that node, which is open already. A host may take no new connections for long, as
+ * when its firewall's table is full.
+ */
 final class Outbound extends Link implements KeepAlives.Connection {
   private static final Duration GREETING_LIMIT = Duration.ofSeconds(10);
 
@@ -37,6 +44,7 @@ final class Outbound extends Link implements KeepAlives.Connection {
   private final Traffic traffic;
   private final KeepAlives keepAlives;
   private final Runnable onClose;
+  private final Supplier<@Nullable Outbound> standIn;
   private final CompletableFuture<Hello> greeting = new CompletableFuture<>();
   private final LongObjectMap<Call<?>> calls = new LongObjectHashMap<>();
 
@@ -50,6 +58,7 @@ final class Outbound extends Link implements KeepAlives.Connection {
   private KeepAlives.@Nullable Kept kept;
   private @Nullable Channel greeted;
   private boolean closed;
+  private boolean isInDoubt;
 
   /** One call that awaits its reply, and the timer of its deadline. */
   private final class Call<R> extends Timers.Entry implements Destination.Sent {
@@ -58,12 +67,20 @@ final class Outbound extends Link implements KeepAlives.Connection {
     private final boolean cancellable;
 
     private final Destination.Receiver<R> receiver;
+    private final long deadline;
     private boolean ended;
+
+    /** Only until it has been sent. */
+    private @Nullable Request<R> request;
+
+    private Destination.@Nullable Sent elsewhere;
 
     Call(long id, Request<R> request, long deadline, Destination.Receiver<R> receiver) {
       this.id = id;
 
       this.receiver = receiver;
+      this.deadline = deadline;
+      this.request = greeted == null ? request : null;
       requestType = request.getClass();
       cancellable = request.cancellable();
       loop.timers.add(this, deadline);
@@ -84,6 +101,12 @@ final class Outbound extends Link implements KeepAlives.Connection {
     void fail(CallFailure failure) {
       if (end()) {
         receiver.failed(failure);
+      }
+    }
+
+    void moveTo(Outbound other) {
+      if (end()) {
+        elsewhere = other.call(requireNonNull(request), loop.nanoTime(), deadline, receiver);
       }
     }
 
@@ -110,6 +133,9 @@ final class Outbound extends Link implements KeepAlives.Connection {
 
     @Override
     public void cancel() {
+      if (elsewhere != null) {
+        elsewhere.cancel();
+      }
       withdraw();
     }
 
@@ -136,7 +162,9 @@ final class Outbound extends Link implements KeepAlives.Connection {
       Address peer,
       Traffic traffic,
       KeepAlives keepAlives,
-      Runnable onClose) {
+      Runnable onClose,
+      Supplier<@Nullable Outbound> standIn) {
+    this.standIn = standIn;
     this.transport = transport;
     this.loop = loop;
     this.peer = peer;
@@ -145,7 +173,9 @@ final class Outbound extends Link implements KeepAlives.Connection {
     this.onClose = onClose;
   }
 
-  void open(@Nullable InetSocketAddress from) {
+  /** After a connection that could not be opened, no call waits for the next. */
+  void open(@Nullable InetSocketAddress from, boolean hasLastFailed) {
+    isInDoubt = hasLastFailed;
     source = from;
     loop.offload(() -> InetAddress.getByName(peer.host()))
         .thenAccept(this::connect)
@@ -164,6 +194,10 @@ final class Outbound extends Link implements KeepAlives.Connection {
   <R> Destination.Sent call(
       Request<R> request, long now, long deadline, Destination.Receiver<R> receiver) {
     usedAt = now;
+    Outbound other = isInDoubt && greeted == null ? standIn.get() : null;
+    if (other != null) {
+      return other.call(request, now, deadline, receiver);
+    }
     if (greeted == null ? unsentBytes > Sockets.MAX_QUEUED_BYTES : !isWritable()) {
       return failLater(new CallFailure(Kind.UNSENT, peer), receiver);
     }
@@ -220,6 +254,10 @@ final class Outbound extends Link implements KeepAlives.Connection {
     return usedAt;
   }
 
+  boolean wasGreeted() {
+    return greeted != null;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -235,6 +273,7 @@ final class Outbound extends Link implements KeepAlives.Connection {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     context.writeAndFlush(transport.hello(traffic != Traffic.APPENDS).toFrame(context.alloc()));
+    Sockets.awaitGreeting(context.channel(), true);
     Loop.Timer limit = loop.schedule(GREETING_LIMIT, context::close);
     greeting.whenComplete((_, _) -> limit.cancel());
   }
@@ -291,6 +330,8 @@ final class Outbound extends Link implements KeepAlives.Connection {
   private void greet(Channel channel, Hello theirs) {
     if (transport.accepts(peer.toString(), theirs) && theirs.serving()) {
       greeted = channel;
+      Sockets.awaitGreeting(channel, false);
+      calls.values().forEach(call -> call.request = null);
       useSocket(theirs, transport.stamp());
       unsent.values().forEach(this::send);
       unsent.clear();
@@ -316,8 +357,13 @@ final class Outbound extends Link implements KeepAlives.Connection {
     calls.clear();
     var failure = new CallFailure(kind, peer);
     greeting.completeExceptionally(failure);
+    Outbound other = greeted == null ? standIn.get() : null;
     for (Call<?> call : failed) {
-      call.fail(failure);
+      if (other == null) {
+        call.fail(failure);
+      } else {
+        call.moveTo(other);
+      }
     }
   }
 

@@ -104,6 +104,16 @@ public final class Sockets {
     socket.closeFuture().addListener(_ -> checks.cancel(false));
   }
 
+  /**
+   * Nothing may be sent between a hello and its answer, so the kernel's probes must then show that
+   * the other end has lost the connection.
+   */
+  static void awaitGreeting(Channel connection, boolean awaits) {
+    if (connection instanceof EpollSocketChannel socket && socket.isOpen()) {
+      socket.config().setTcpKeepIdle(awaits ? 1 : ABANDONED_SECONDS);
+    }
+  }
+
   private static boolean capPauses(EpollSocketChannel socket) {
     try {
       return socket.config().setOption(TCP_RTO_MAX_MS, PROBE_SECONDS * 1000);

@@ -67,6 +67,11 @@ final class Peer implements Destination {
   private final BooleanSupplier mayBeOwnLink;
   private final Destination destination;
   private final Chain<Call<?>> calls = new Chain<>();
+
+  /** Null until the first bulk call. */
+  private @Nullable BulkPath bulk;
+
+  private int otherCalls;
   private @Nullable Address relay;
   private @Nullable Address offeredRelay;
   private @Nullable Address witness;
@@ -130,9 +135,15 @@ final class Peer implements Destination {
     return relay != null || witness != null;
   }
 
+  boolean hasBulkCut() {
+    return bulk != null && bulk.isCut();
+  }
+
   /** Where many links lose packets, some stall for seconds. */
   boolean isCut(long now, boolean manyAreLate) {
-    return hasDetour() && now - detourSince > (manyAreLate ? 4 : 1) * CUT_NANOS;
+    return hasDetour()
+        ? now - detourSince > (manyAreLate ? 4 : 1) * CUT_NANOS
+        : hasBulkCut() && !manyAreLate;
   }
 
   /** A witness's word does not count. */
@@ -170,7 +181,7 @@ final class Peer implements Destination {
   }
 
   boolean forgetIfIdle(long now) {
-    boolean inTrouble = hasDetour() || punctuality.isSlow();
+    boolean inTrouble = hasDetour() || hasBulkCut() || punctuality.isSlow();
     forgotten =
         now - neededAt > (inTrouble ? IDLE_IN_TROUBLE_NANOS : IDLE_NANOS) && calls.isEmpty();
     return forgotten;
@@ -242,6 +253,22 @@ final class Peer implements Destination {
           .forEach(this::ping);
     }
     return true;
+  }
+
+  /** While the peer is silent or has a detour, its other calls' way decides. */
+  void tendBulk(long now, IntFunction<List<Address>> relays) {
+    if (bulk != null && silentTicks == 0 && !failing && !hasDetour()) {
+      bulk.tend(now, relays, () -> troubledAt = loop.nanoTime());
+    }
+  }
+
+  /** An echo is itself a trial of the direct way. */
+  private @Nullable BulkPath bulkPathOf(Request<?> request) {
+    if (!request.bulk() || request instanceof PeerRequest.Echo) {
+      return null;
+    }
+    bulk = bulk == null ? new BulkPath(loop, direct, address) : bulk;
+    return bulk;
   }
 
   private boolean isSilent(long now) {
@@ -372,6 +399,7 @@ final class Peer implements Destination {
     final Receiver<R> receiver;
     final long dueAt;
     final long endsAt;
+    private final @Nullable BulkPath path;
     private Destination.@Nullable Sent allTries;
     private int tries = 1;
 
@@ -387,6 +415,12 @@ final class Peer implements Destination {
       noteDue(dueAt);
       waiting = calls.add(this);
       endsAt = deadline;
+      path = bulkPathOf(request);
+      if (path == null) {
+        otherCalls++;
+      } else {
+        path.began(now);
+      }
     }
 
     Sent send(long now) {
@@ -397,7 +431,15 @@ final class Peer implements Destination {
     /** Gives false if the call has ended already. */
     boolean end() {
       hasEnded = true;
-      return waiting.remove();
+      if (!waiting.remove()) {
+        return false;
+      }
+      if (path == null) {
+        otherCalls--;
+      } else {
+        path.ended();
+      }
+      return true;
     }
 
     void sendAgain(long now) {
@@ -434,9 +476,18 @@ final class Peer implements Destination {
           && mayBeOwnLink.getAsBoolean();
     }
 
+    private @Nullable Address relay() {
+      return relay == null && path != null ? path.relay() : relay;
+    }
+
+    /** An answer on another connection must not hide that the usual one is stuck. */
+    private boolean vouchesForPeer() {
+      return !isWithWitness && (path == null || relay != null || otherCalls == 0);
+    }
+
     private Sent sendTry(long now, Receiver<R> ofTry) {
       isWithWitness = witness != null && request instanceof Probe;
-      Address through = isWithWitness ? witness : staysOnItsPath() ? null : relay;
+      Address through = isWithWitness ? witness : staysOnItsPath() ? null : relay();
       return through == null
           ? destination.send(request, now, endsAt, ofTry)
           : Destination.adapt(
@@ -479,6 +530,9 @@ final class Peer implements Destination {
       if (cause instanceof CallFailure unanswered) {
         if (attempt == tries && end()) {
           failing = true;
+          if (path != null) {
+            path.failed(unanswered);
+          }
           noteIfUnanswered();
           cancelTries();
           // An earlier try may have arrived, whatever became of this one.
@@ -488,8 +542,11 @@ final class Peer implements Destination {
         return;
       }
       long now = loop.nanoTime();
-      if (attempt == tries && !isWithWitness) {
+      if (attempt == tries && vouchesForPeer()) {
         heard(now);
+      }
+      if (path != null) {
+        path.answered(now);
       }
       if (!end()) {
         return;

@@ -1,5 +1,6 @@
 package io.tallow.wire.peers;
 
+import io.tallow.model.version.Feature;
 import io.tallow.wire.Address;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,7 @@ public final class PeerNetwork implements Network {
   private @Nullable RelayRing possibleRelays;
   private volatile long nextProbeDue;
   private volatile boolean hasDeputy;
+  private boolean allAnswerEchoes;
   private boolean shortOfCores;
   private boolean isStranded;
   private long leaderTriedAt;
@@ -169,6 +172,7 @@ public final class PeerNetwork implements Network {
   private CompletableFuture<?> testify(Probe probe, Handler handler) {
     leader = probe.leader();
     hasDeputy = probe.deputy() != null;
+    allAnswerEchoes = Feature.PACKET_TRIALS.isOn(probe.version());
     nextProbeDue = loop.nanoTime() + Duration.ofMillis(probe.holdMillis()).toNanos();
     watched = probe.advice().watch();
     suggestedRelays = probe.advice().relays();
@@ -217,6 +221,9 @@ public final class PeerNetwork implements Network {
       if (allowance > 0 && peer.tend(now, search -> chooseRelays(peer, search))) {
         allowance--;
       }
+      if (attentive && allAnswerEchoes) {
+        peer.tendBulk(now, search -> chooseBulkRelays(peer, search));
+      }
       if (peer.hasMissedPing() && silentPeers.size() < MOST_COMPLAINTS) {
         silentPeers.add(peer.address);
       } else if (peer.wasJustInTrouble(now)) {
@@ -233,10 +240,11 @@ public final class PeerNetwork implements Network {
         doubted.add(peer);
       }
       known += peer.punctuality.isKnown() ? 1 : 0;
-      if (peer.hasDetour() || !peer.punctuality.isAlwaysOnTime()) {
+      boolean goesAround = peer.hasDetour() || peer.hasBulkCut();
+      if (goesAround || !peer.punctuality.isAlwaysOnTime()) {
         notable.add(peer);
       }
-      troubled |= peer.hasDetour() || peer.punctuality.mayBeSlow();
+      troubled |= goesAround || peer.punctuality.mayBeSlow();
     }
     isStranded = attentive && witnessed > heard && heard <= MOST_HEARD_WHEN_STRANDED;
     if (detours > MOST_DETOURS_FOR_ORDERS) {
@@ -310,6 +318,19 @@ public final class PeerNetwork implements Network {
       chosen.addAll(suggestedRelays);
     }
     return List.copyOf(chosen);
+  }
+
+  /** Its search comes seconds after the others' last answers, so those need not be fresh. */
+  private List<Address> chooseBulkRelays(Peer jammed, int search) {
+    var ring =
+        new RelayRing(
+            peers.stream()
+                .filter(peer -> !peer.hasDetour() && !peer.hasMissedPing() && !peer.hasBulkCut())
+                .map(peer -> peer.address)
+                .filter(address -> !address.equals(leader)));
+    return Stream.concat(ring.toward(jammed.address, search).stream(), suggestedRelays.stream())
+        .distinct()
+        .toList();
   }
 
   /** The leader carries no calls, and can only show that the peer runs, so it is asked less. */

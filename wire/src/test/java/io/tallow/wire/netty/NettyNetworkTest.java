@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -322,6 +323,40 @@ class NettyNetworkTest {
     assertThat(work.handle((_, _) -> work.isCancelled()))
         .succeedsWithin(LONG.dividedBy(2))
         .isEqualTo(true);
+  }
+
+  @Test
+  void bulkCallsShareTheUsualConnectionToAHostThatTakesNoNewOnes() throws IOException {
+    var answer = new StorageRequest.Briefed(List.of());
+    Node server =
+        new Node(transport("one"))
+            .serving(request ->
+                request instanceof Deliver ? ECHO.handle(request) : completedFuture(answer));
+    CompletableFuture<Delivered> first;
+    Address address;
+    Socket accepted;
+    try (var port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address(port.getInetAddress().getHostAddress(), port.getLocalPort());
+      first = caller.send(address, bytes(), LONG);
+      accepted = port.accept();
+    }
+    try (Socket near = accepted;
+        var far = new Socket(server.address.host(), server.address.port())) {
+      Thread.startVirtualThread(
+          new FutureTask<>(() -> near.getInputStream().transferTo(far.getOutputStream())));
+      Thread.startVirtualThread(
+          new FutureTask<>(() -> far.getInputStream().transferTo(near.getOutputStream())));
+      first.join();
+
+      for (int calls = 0; calls < 3; calls++) {
+        var bulk = new StorageRequest.Brief(List.of(), false);
+        assertThat(
+                completedFuture(0)
+                    .thenComposeAsync(_ -> caller.network.call(address, bulk, LONG), caller.loop))
+            .succeedsWithin(LONG)
+            .isEqualTo(answer);
+      }
+    }
   }
 
   /** Like a firewall that has forgotten a connection, the peer resets it when next sent a byte. */

@@ -39,10 +39,13 @@ public final class Links {
     }
   }
 
+  private static final long UNTIL_RESET_NANOS = Duration.ofSeconds(4).toNanos();
   private static final long FIRST_RETRANSMISSION_NANOS = Duration.ofMillis(200).toNanos();
 
   private final World world;
   private final Set<Link> cut = new HashSet<>();
+  private final Set<Link> withoutBulk = new HashSet<>();
+  private final Map<Link, Long> stuckUntil = new HashMap<>();
   private final Map<Link, Long> lastArrival = new HashMap<>();
   private final Map<Link, Impairment> impairments = new HashMap<>();
   private final Map<Link, Integer> largestMessages = new HashMap<>();
@@ -90,6 +93,18 @@ public final class Links {
     largestMessages.put(new Link(other, one), bytes);
   }
 
+  /** The same, and as on TCP, later requests are stuck behind a lost one until a reset. */
+  public void stickOnLargerThan(int bytes, Address one, Address other) {
+    loseLargerThan(bytes, one, other);
+    stuckUntil.put(new Link(one, other), 0L);
+    stuckUntil.put(new Link(other, one), 0L);
+  }
+
+  /** Loses what the connection for {@link Request#bulk} calls carries, and nothing else. */
+  public void loseBulkCalls(Address from, Address to) {
+    withoutBulk.add(new Link(from, to));
+  }
+
   /** Has a machine's messages leave one after another, at this rate. */
   public void narrow(Address from, long bytesASecond) {
     uplinks.put(from, new Uplink(bytesASecond));
@@ -104,6 +119,8 @@ public final class Links {
     uplinks.clear();
     impairments.clear();
     largestMessages.clear();
+    withoutBulk.clear();
+    stuckUntil.clear();
   }
 
   /** Whether relays carry anything but pings. If not, there is no way around a cut. */
@@ -177,7 +194,9 @@ public final class Links {
   /** The same for a request, whose size may matter. */
   void send(Address from, Address to, Request<?> request, Runnable arrival) {
     tap.sent(from, to, request);
-    send(from, to, () -> sizeOf(request), arrival);
+    if (!isStuck(from, to, request)) {
+      send(from, to, () -> sizeOf(request), arrival);
+    }
   }
 
   private void send(Address from, Address to, LongSupplier bytes, Runnable arrival) {
@@ -202,6 +221,17 @@ public final class Links {
         to,
         () -> reply instanceof Record ? Layout.of(reply.getClass()).encode(reply).totalBytes() : 0,
         arrival);
+  }
+
+  private boolean isStuck(Address from, Address to, Request<?> request) {
+    if (request.bulk()) {
+      return !withoutBulk.isEmpty() && withoutBulk.contains(new Link(from, to));
+    }
+    Long until = stuckUntil.isEmpty() ? null : stuckUntil.get(new Link(from, to));
+    if (until != null && until <= world.nanoTime() && isTooLarge(from, to, () -> sizeOf(request))) {
+      stuckUntil.put(new Link(from, to), world.nanoTime() + UNTIL_RESET_NANOS);
+    }
+    return until != null && until > world.nanoTime();
   }
 
   private boolean isTooLarge(Address from, Address to, LongSupplier bytes) {

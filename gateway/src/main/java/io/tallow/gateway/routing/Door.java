@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  *
  * <p>Small writes and small queries are the live requests, and only their delay is measured. Each
  * kind of request has a lane. Those of backlogs and wide queries narrow whenever live requests are
- * late. Use it on its loop.
+ * late, but rest between uses only if {@link Lateness} finds that this helps. Use it on its loop.
  */
 public final class Door {
   /** A request that is admitted at the last moment still has a second of its patience left. */
@@ -61,11 +61,11 @@ public final class Door {
 
   private static final double LEAST_BULK = 0.25;
 
+  /** While wide queries wait for long, they get this much, however late the live requests are. */
+  private static final double LEAST_FOR_STARVING_QUERIES = 1;
+
   private static final int LIVE_FOR_EACH_BULK = 8;
   private static final int ADMIN_PLACES = 32;
-
-  /** Bulk work gives way once this share of the last few dozen live requests was late. */
-  private static final double TOLERATED_LATE_SHARE = 0.2;
 
   private static final int RECENT_REQUESTS = 32;
 
@@ -76,12 +76,11 @@ public final class Door {
   private final Lane wideQueries;
   private final Lane admin;
   private final HeavyQueries heavyQueries;
-  private double lateShare;
+  private final Lateness lateness;
 
   /** How many live requests have lately been under way together. */
   private double liveAtOnce;
 
-  private long strainedUntil;
   private long lastTimelyEntry;
 
   /** With nothing else to do, each core can parse one backlog while another is being stored. */
@@ -94,8 +93,8 @@ public final class Door {
     wideQueries = new Lane(BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
     admin = new Lane(LIVE_STAY_NANOS, ADMIN_PLACES, ADMIN_PLACES, ADMIN_PLACES);
     heavyQueries = new HeavyQueries(loop);
-    strainedUntil = loop.nanoTime();
-    lastTimelyEntry = strainedUntil - BULK_STAY_NANOS;
+    lateness = new Lateness(loop, LIVE_STAY_NANOS);
+    lastTimelyEntry = loop.nanoTime() - BULK_STAY_NANOS;
   }
 
   /** Fails with OVERLOADED after a long wait. The wait counts as {@link Job#heldUp}. */
@@ -150,6 +149,10 @@ public final class Door {
     return lane.equals(writes) || lane.equals(queries);
   }
 
+  private boolean isBulk(Lane lane) {
+    return lane.equals(backlogs) || lane.equals(wideQueries);
+  }
+
   private long liveLinesBehind() {
     return writes.window.linesBehindBy(LIVE_STAY_NANOS)
         + queries.window.linesBehindBy(LIVE_STAY_NANOS);
@@ -170,6 +173,8 @@ public final class Door {
     private final long waitedNanos;
     private final long enteredAt = loop.nanoTime();
     private final boolean isInBurst;
+    private final boolean isBesideBulk = lateness.isBulkAtWork();
+    private final boolean isBesideHeavy = heavyQueries.isAnyAtWork();
     private boolean ended;
 
     private Pass(Lane lane, Job job, Kind kind, Window.Place place, long askedAt) {
@@ -179,6 +184,9 @@ public final class Door {
       this.place = place;
       this.waitedNanos = enteredAt - askedAt;
       isInBurst = lane.leastPlaces == BURST_PLACES && !lane.hasRoom();
+      if (isBulk(lane)) {
+        lateness.bulkBegan();
+      }
     }
 
     /** The storage nodes have done its work, so its time tells how busy the cluster is. */
@@ -186,7 +194,7 @@ public final class Door {
       if (job.hasWaitedForOwner()) {
         leave();
       } else if (!ended) {
-        ended = true;
+        end();
         long took = loop.nanoTime() - enteredAt;
         if (isLive(lane)) {
           finishLive(took);
@@ -199,8 +207,15 @@ public final class Door {
     /** It has failed, or goes on with something that the door does not measure. */
     public void leave() {
       if (!ended) {
-        ended = true;
+        end();
         release();
+      }
+    }
+
+    private void end() {
+      ended = true;
+      if (isBulk(lane)) {
+        lateness.bulkEnded();
       }
     }
 
@@ -211,15 +226,13 @@ public final class Door {
     }
 
     private void finishLive(long took) {
-      heavyQueries.noteLive(job.tenant(), waitedNanos + took);
+      heavyQueries.noteLive(job.tenant(), waitedNanos + took, isBesideHeavy);
       liveAtOnce +=
           ((double) (writes.window.held() + queries.window.held()) - liveAtOnce)
               / (8 * RECENT_REQUESTS);
       long delay = took - lane.quickestAfter(took, isInBurst);
-      lateShare += ((waitedNanos + delay > DELAY_NANOS ? 1 : 0) - lateShare) / RECENT_REQUESTS;
-      if (lateShare > TOLERATED_LATE_SHARE) {
-        strainedUntil = loop.nanoTime() + LIVE_STAY_NANOS;
-      }
+      lateness.note(waitedNanos + delay > DELAY_NANOS, place.hasWaited(), isBesideBulk);
+
       // These balance when two in three are late, so one slow node does not close the door.
       if (delay > DELAY_NANOS) {
         noteLate(lane);
@@ -235,15 +248,19 @@ public final class Door {
       // After an outage every collector has a backlog, and theirs are the rows that operators need.
       boolean allAreBehind = liveLinesBehind() > 0;
       long starving = lane.window.linesBehindBy(allAreBehind ? 0 : BULK_STAY_NANOS);
-      long needed = starving > 0 && kind == Kind.BACKLOG ? starving + 1 : 0;
+      double needed =
+          starving == 0 ? 0 : kind == Kind.BACKLOG ? starving + 1 : LEAST_FOR_STARVING_QUERIES;
+      boolean isBusy = lateness.isStrained() || !writes.hasRoom() || !queries.hasRoom();
       if (lane.limit < needed) {
-        lane.setLimit(lane.limit + 1);
-      } else if (strainedUntil - now > 0 || !writes.hasRoom() || !queries.hasRoom()) {
-        // A lane that is not full, or is small beside the live one, is not what makes requests
-        // late.
-        double least =
-            Math.max((double) needed, Math.min(BULK_PLACES, liveAtOnce / LIVE_FOR_EACH_BULK));
-        lane.setLimit(Math.max(least, lane.limit * (place.hasWaited() ? 0.75 : 1)));
+        lane.setLimit(Math.min(needed, lane.limit + 1));
+      } else if (lateness.isHarmed() || (isBusy && lane.limit >= BULK_PLACES)) {
+        // A lane that is not full, or is small beside the live one, is not the cause either.
+        double harmless =
+            lateness.isHarmed()
+                ? Math.min(BULK_PLACES, liveAtOnce / LIVE_FOR_EACH_BULK)
+                : BULK_PLACES;
+        lane.setLimit(
+            Math.max(Math.max(needed, harmless), lane.limit * (place.hasWaited() ? 0.75 : 1)));
       } else if (place.hasWaited() || lane.limit < BULK_PLACES) {
         // Beside live requests it widens by a place a second, since they pay for any overshoot.
         boolean alone = now - lastTimelyEntry > BULK_STAY_NANOS;
@@ -252,7 +269,12 @@ public final class Door {
                 + (alone ? 1 : Math.min(1, (double) (now - lane.changedAt) / BULK_STAY_NANOS)));
       }
       if (lane.limit < BULK_PLACES && place.hasWaited()) {
-        long rest = (long) ((double) took * (BULK_PLACES / lane.limit - 1));
+        // On full cores most of a query's time is spent in queues, where it harms nobody.
+        long cost =
+            job.usedElsewhereNanos() == 0
+                ? took
+                : Math.min(took, job.usedNanos() + job.usedElsewhereNanos());
+        long rest = (long) ((double) cost * (BULK_PLACES / lane.limit - 1));
         loop.schedule(Duration.ofNanos(rest), this::release);
       } else {
         release();

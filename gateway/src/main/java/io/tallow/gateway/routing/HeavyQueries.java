@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Equal turns do not protect the others then, since each hop of their requests waits for a core.
  * So such queries are spaced out by what their shape has cost before. The pace starts slow, and
  * quickens for as long as other tenants' requests take their usual time. The tenant's own small
- * queries are not held back. See journal/pacing-heavy-queries.md. Use it on the loop.
+ * queries are not held back.
+ *
+ * <p>Two rules keep a tenant from being paced in vain. The pace never falls below the heavy queries
+ * that were carried before. And at that pace, what small requests take between two heavy queries
+ * becomes their usual time, since no pace could do better. See journal/pacing-heavy-queries.md. Use
+ * it on the loop.
  */
 public final class HeavyQueries {
   /** On all nodes together. A last-hour query of a farm takes about a tenth of this. */
@@ -37,9 +42,14 @@ public final class HeavyQueries {
 
   private static final double LEAST_CORES = 0.1;
   private static final double MOST_CORES = 1000;
+
+  /** With less, the queries that wait would keep their tenant greedy. */
+  private static final double ROOM_FOR_CARRIED = 2;
+
   private static final double TOLERATED_SLOWDOWN = 1.25;
   private static final double GROWTH_A_SECOND = 1.5;
 
+  private static final int SECONDS_FOR_LASTING_CHANGE = 3;
   private static final int MOST_SHAPES = 256;
   private static final int CHARACTERS_OF_SHAPE = 2000;
 
@@ -55,9 +65,17 @@ public final class HeavyQueries {
   private long troubleAt;
 
   private long secondStart;
-  private long liveRequests;
-  private long liveNanos;
+  private final Mean live = new Mean();
+  private final Mean liveBetweenHeavy = new Mean();
   private double usualLiveNanos;
+  private int secondsInVain;
+  private long heavyNanosThisSecond;
+
+  /** What heavy queries took while no tenant was greedy. */
+  private double carriedCores;
+
+  /** The heavy queries that do not wait for their turn. */
+  private int atWork;
 
   HeavyQueries(Loop loop) {
     this.loop = loop;
@@ -70,7 +88,7 @@ public final class HeavyQueries {
   }
 
   /** Notes how long a small write or query took, with its wait at the door. */
-  void noteLive(String tenantName, long nanos) {
+  void noteLive(String tenantName, long nanos, boolean beganBesideHeavy) {
     long now = loop.nanoTime();
     if (now - secondStart >= SECOND) {
       endSecond(now);
@@ -83,8 +101,14 @@ public final class HeavyQueries {
     if (nanos > SECOND && tenants.values().stream().noneMatch(Tenant::isGreedy)) {
       troubleAt = now;
     }
-    liveRequests++;
-    liveNanos += nanos;
+    live.add(nanos);
+    if (!beganBesideHeavy) {
+      liveBetweenHeavy.add(nanos);
+    }
+  }
+
+  boolean isAnyAtWork() {
+    return atWork > 0;
   }
 
   long pacedTenants() {
@@ -92,21 +116,41 @@ public final class HeavyQueries {
   }
 
   private void endSecond(long now) {
-    double mean = (double) liveNanos / Math.max(1, liveRequests);
+    double mean = live.take();
+    double meanBetweenHeavy = liveBetweenHeavy.take();
+    if (tenants.values().stream().noneMatch(Tenant::isGreedy)) {
+      carriedCores += ((double) heavyNanosThisSecond / (now - secondStart) - carriedCores) / 8;
+    }
+    double leastCores = Math.max(LEAST_CORES, ROOM_FOR_CARRIED * carriedCores);
+    boolean wasSlowest = allowedCores <= leastCores;
     if (pacedTenants() == 0) {
-      allowedCores = LEAST_CORES;
+      allowedCores = leastCores;
+      secondsInVain = 0;
       // A second of trouble must not pass for the usual, but a lasting change does.
       usualLiveNanos +=
           usualLiveNanos == 0 ? mean : (Math.min(mean, 2 * usualLiveNanos) - usualLiveNanos) / 8;
     } else if (mean > TOLERATED_SLOWDOWN * usualLiveNanos) {
-      allowedCores = Math.max(LEAST_CORES, allowedCores / 2);
+      allowedCores = Math.max(leastCores, allowedCores / 2);
     } else if (tenants.values().stream().anyMatch(tenant -> tenant.line.hasWaiters())) {
       allowedCores = Math.min(MOST_CORES, allowedCores * GROWTH_A_SECOND);
     }
+    if (pacedTenants() > 0 && meanBetweenHeavy > 0) {
+      noteBetweenHeavy(meanBetweenHeavy, wasSlowest);
+    }
     tenants.values().removeIf(each -> each.heavyAtOnce == 0 && now - each.heavyAt > KEPT_FOR);
     secondStart = now;
-    liveRequests = 0;
-    liveNanos = 0;
+    heavyNanosThisSecond = 0;
+  }
+
+  /** At a quicker pace, other gateways' heavy queries could pass for a lasting change. */
+  private void noteBetweenHeavy(double mean, boolean wasSlowest) {
+    boolean isInVain = wasSlowest && mean > TOLERATED_SLOWDOWN * usualLiveNanos;
+    secondsInVain = isInVain ? secondsInVain + 1 : 0;
+    if (secondsInVain >= SECONDS_FOR_LASTING_CHANGE) {
+      usualLiveNanos = mean;
+    } else if (TOLERATED_SLOWDOWN * mean < usualLiveNanos) {
+      usualLiveNanos += (mean - usualLiveNanos) / 4;
+    }
   }
 
   /** Texts that differ only in their numbers and quoted values have one shape. */
@@ -162,6 +206,7 @@ public final class HeavyQueries {
       Tenant tenant = tenants.get(job.tenant());
       if (heavyOf != null) {
         heavyOf.heavyAtOnce--;
+        atWork--;
       }
       // A query that was cut short may have been dearer.
       if (tenant != null && isAnswered && (heavyOf != null || isWide)) {
@@ -185,9 +230,11 @@ public final class HeavyQueries {
       }
       hadTurn = true;
       long askedAt = loop.nanoTime();
+      atWork--;
       return tenant
           .line
           .enter(job, Window.Kind.WIDE_QUERY, 1, Door.LONGEST_WAIT.minusNanos(job.heldUpNanos()))
+          .whenComplete((_, _) -> atWork++)
           .thenAccept(place -> {
             job.heldUp(loop.nanoTime() - askedAt);
             loop.schedule(gapAfter(expected), place::release);
@@ -203,13 +250,17 @@ public final class HeavyQueries {
       if (cost > HEAVY_NANOS) {
         Tenant tenant = tenants.computeIfAbsent(job.tenant(), Tenant::new);
         tenant.heavyCost.add(more);
+        heavyNanosThisSecond += more;
         becomeHeavy(tenant);
       }
       return more;
     }
 
     private void becomeHeavy(Tenant tenant) {
-      tenant.heavyAtOnce += heavyOf == null ? 1 : 0;
+      if (heavyOf == null) {
+        tenant.heavyAtOnce++;
+        atWork++;
+      }
       heavyOf = tenant;
       tenant.noteHeavy();
     }
@@ -260,6 +311,24 @@ public final class HeavyQueries {
         costs.pollFirstEntry();
       }
       usualHeavyNanos += cost > HEAVY_NANOS ? (cost - usualHeavyNanos) / 8 : 0;
+    }
+  }
+
+  private static final class Mean {
+    private long sum;
+    private long count;
+
+    void add(long nanos) {
+      sum += nanos;
+      count++;
+    }
+
+    /** Gives 0 if nothing was added, and starts again. */
+    double take() {
+      double mean = (double) sum / Math.max(1, count);
+      sum = 0;
+      count = 0;
+      return mean;
     }
   }
 

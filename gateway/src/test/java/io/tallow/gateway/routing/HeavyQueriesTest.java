@@ -82,7 +82,7 @@ class HeavyQueriesTest {
   @Test
   void theLastTenantToCatchUpAfterAFaultIsNotPaced() {
     writes("north", 100);
-    door.heavyQueries().noteLive("north", Duration.ofSeconds(2).toNanos());
+    door.heavyQueries().noteLive("north", Duration.ofSeconds(2).toNanos(), false);
     keepAsking("large", 16);
     writes("north", 1000);
     assertThat(heavyPacedScans).isZero();

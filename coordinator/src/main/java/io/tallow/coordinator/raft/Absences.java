@@ -23,6 +23,9 @@ final class Absences {
   /** With too few witnesses, the loss of one leaves a pact that nobody can void. */
   private static final Duration REVIEW_OF_FEW_WITNESSES = Duration.ofSeconds(3);
 
+  /** A pact with all its witnesses can be ended without any one host, so it need not be put off. */
+  private static final Duration SHORT_ABSENCE = Duration.ofSeconds(2);
+
   private final RaftConfig config;
   private final Loop loop;
   private final OldDiskGuard guard;
@@ -48,6 +51,7 @@ final class Absences {
     this.guard = guard;
     this.witnesses = witnesses;
     this.disks = disks;
+    reviewedAt = loop.nanoTime();
     for (Peer peer : config.others()) {
       lastSeen.put(peer.name(), loop.nanoTime());
     }
@@ -71,7 +75,9 @@ final class Absences {
       } else if (!present.contains(name) && barring != null) {
         inTurn(() -> voidPact(name, barring));
       } else if (own == null && admitted && isLongAbsent(name, standing)) {
-        inTurn(() -> leaveOut(name));
+        inTurn(() -> leaveOut(name, 0));
+      } else if (own == null && admitted && isWorthTrying(member.getValue())) {
+        inTurn(() -> leaveOut(name, PactWitnesses.MOST));
       } else if (own != null && standing.admitted()) {
         // No new pact can be made with a partner that has restarted since the review began.
         if (own.id() == outdatedPact) {
@@ -118,10 +124,17 @@ final class Absences {
     }
   }
 
-  private CompletableFuture<Void> leaveOut(String absent) {
+  private boolean isWorthTrying(long lastSeenAt) {
+    long now = loop.nanoTime();
+    return now - lastSeenAt > SHORT_ABSENCE.toNanos() && now - reviewedAt > SHORT_ABSENCE.toNanos();
+  }
+
+  private CompletableFuture<Void> leaveOut(String absent, int fewestWitnesses) {
     return chooseWitnesses()
         .thenAccept(chosen -> {
-          guard.leaveOut(absent, loop.random().nextLong() | 1, chosen.isEmpty() ? null : chosen);
+          if (chosen.size() >= fewestWitnesses) {
+            guard.leaveOut(absent, loop.random().nextLong() | 1, chosen.isEmpty() ? null : chosen);
+          }
           reviewedAt = loop.nanoTime();
         });
   }

@@ -11,7 +11,8 @@ import java.util.List;
  * @param members the one or three coordinators. Only their names are stored in the log. The arbiter
  *     is not among them: it makes itself known by calling them.
  * @param snapshotEntries how many entries are applied between snapshots
- * @param leaveOutAfter how long a member is absent before the others arrange to restart without it
+ * @param leaveOutAfter how long a member is absent before the others arrange to restart without it,
+ *     even with too few witnesses
  */
 public record RaftConfig(
     String name,

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** While a pact is being replaced the partner cannot restart, so it is replaced only for cause. */
@@ -41,8 +40,7 @@ class AbsencesTest {
       new Absences(config, holder.loop(), guard, witnesses, () -> completedFuture(disks));
   private Pact first;
 
-  @BeforeEach
-  void makeAPact() {
+  private void makeAPact() {
     Stream.of("a", "b", "c").forEach(this::startDisk);
     hearThePartnerFor(Duration.ofSeconds(50));
     first = guard.pact();
@@ -51,6 +49,7 @@ class AbsencesTest {
 
   @Test
   void aPactOutlastsAWitnessThatNoOtherCanReplace() {
+    makeAPact();
     world.machine("a").kill();
 
     hearThePartnerFor(TWO_REVIEWS);
@@ -60,6 +59,7 @@ class AbsencesTest {
 
   @Test
   void aPactOutlastsAStallOfItsWitnesses() {
+    makeAPact();
     world.machine("b").pause();
     world.machine("c").pause();
 
@@ -70,6 +70,7 @@ class AbsencesTest {
 
   @Test
   void aVoidPactIsReplaced() {
+    makeAPact();
     assertThat(world.await(witnesses.makeVoid(first))).isTrue();
 
     hearThePartnerFor(TWO_REVIEWS);
@@ -79,6 +80,7 @@ class AbsencesTest {
 
   @Test
   void aNewDiskBecomesAWitness() {
+    makeAPact();
     startDisk("d");
 
     hearThePartnerFor(TWO_REVIEWS);
@@ -90,6 +92,7 @@ class AbsencesTest {
   /** After a host's reboot, its coordinator makes a pact before its disk node answers. */
   @Test
   void aFourthWitnessIsTakenWithinSeconds() {
+    makeAPact();
     startDisk("d");
     hearThePartnerFor(Duration.ofSeconds(6));
     world.machine("a").kill();
@@ -99,6 +102,7 @@ class AbsencesTest {
 
   @Test
   void aPartnerThatRestartsDuringAReviewIsStillVouchedFor() {
+    makeAPact();
     startDisk("d");
     world.runFor(config.leaveOutAfter());
     hearThePartner(true);
@@ -106,6 +110,27 @@ class AbsencesTest {
     hearThePartner(false);
 
     assertThat(guard.pact()).isEqualTo(first);
+  }
+
+  @Test
+  void withFourWitnessesAPactIsMadeWithinSeconds() {
+    Stream.of("a", "b", "c", "d").forEach(this::startDisk);
+    world.machine("a").losePower();
+
+    hearThePartnerFor(Duration.ofMillis(3500));
+
+    assertThat(world.await(witnesses.uphold(guard.pact()))).isTrue();
+    assertThat(world.await(witnesses.makeVoid(guard.pact()))).isTrue();
+  }
+
+  /** The loss of the holder's host would leave a pact that nobody can void. */
+  @Test
+  void withFewerAShortAbsenceMakesNone() {
+    Stream.of("a", "b", "c").forEach(this::startDisk);
+
+    hearThePartnerFor(Duration.ofSeconds(40));
+
+    assertThat(guard.pact()).isNull();
   }
 
   private void hearThePartnerFor(Duration time) {

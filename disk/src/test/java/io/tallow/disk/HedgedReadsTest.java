@@ -3,12 +3,17 @@ package io.tallow.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.disk.client.HedgedReads;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.DiskRequest;
+import io.tallow.wire.Role;
+import io.tallow.wire.peers.PeerNetwork;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +24,7 @@ class HedgedReadsTest {
   private final HedgedReads reads = new HedgedReads(reader.loop(), reader.network());
   private Duration delay = Duration.ofMillis(600);
   private int requests;
+  private boolean isMissing;
 
   @Test
   void whenAllDisksAreSlowEachReadGoesToOne() {
@@ -44,6 +50,22 @@ class HedgedReadsTest {
     assertThat(Duration.ofNanos(world.nanoTime() - start)).isLessThan(Duration.ofMillis(50));
   }
 
+  @Test
+  void anObjectThatTheOthersLackIsNotAwaitedFromAStalledDisk() {
+    var peers = new PeerNetwork(reader.loop(), reader.network(), Role.STORAGE);
+    peers.serve(_ -> new CompletableFuture<>());
+    isMissing = true;
+    world.machine("a").pause();
+
+    var read =
+        new HedgedReads(reader.loop(), peers)
+            .read(disks, new DiskRequest.WitnessPact(1, false, null), Duration.ofSeconds(15));
+
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(read).isCompletedExceptionally();
+    assertThat(TallowException.of(read.exceptionNow()).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
   private void read(int times) {
     for (int i = 0; i < times; i++) {
       world.await(
@@ -56,6 +78,9 @@ class HedgedReadsTest {
     disk.network()
         .serve(_ -> {
           requests++;
+          if (isMissing) {
+            throw new TallowException(ErrorCode.UNAVAILABLE, "no such object");
+          }
           return disk.loop().sleep(delay).thenApply(_ -> new DiskRequest.PactRecord(false));
         });
     return world.machine(name).address();

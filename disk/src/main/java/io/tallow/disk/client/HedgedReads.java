@@ -68,7 +68,10 @@ public final class HedgedReads {
     this.network = network;
   }
 
-  /** Fails only when every source has: one's "I don't have it" proves nothing (S14). */
+  /**
+   * Fails only when every source has, or the rest do not even answer pings: one's "I don't have it"
+   * proves nothing (S14).
+   */
   public <R> CompletableFuture<R> read(
       List<Address> sources, DiskRequest<R> request, Duration timeout) {
     Read<R> read = new Read<>(new ArrayList<>(sources), request, timeout);
@@ -96,7 +99,8 @@ public final class HedgedReads {
     final DiskRequest<R> request;
     final Duration timeout;
     final List<String> failures = new ArrayList<>();
-    int outstanding;
+    final List<Address> outstanding = new ArrayList<>(1);
+    boolean wasDenied;
     int corrupt;
     Loop.@Nullable Timer hedge;
 
@@ -109,18 +113,23 @@ public final class HedgedReads {
     void askNext() {
       cancelHedge();
       if (unasked.isEmpty()) {
-        if (outstanding == 0) {
+        if (outstanding.isEmpty()) {
           fail();
+        } else if (wasDenied && outstanding.stream().allMatch(network::isUnreachable)) {
+          outstanding.forEach(silent -> failures.add(silent + " is silent"));
+          fail();
+        } else if (wasDenied) {
+          hedge = loop.schedule(LONGEST_SILENCE, this::askNext);
         }
         return;
       }
       Address source = next();
       unasked.remove(source);
-      outstanding++;
+      outstanding.add(source);
       long start = loop.nanoTime();
       network
           .call(source, request, timeout)
-          .whenComplete((reply, failure) -> answered(standing(source), start, reply, failure));
+          .whenComplete((reply, failure) -> answered(source, start, reply, failure));
       if (!unasked.isEmpty()) {
         watch(standing(source), start, 1);
       }
@@ -159,8 +168,9 @@ public final class HedgedReads {
               });
     }
 
-    void answered(Standing source, long start, @Nullable R reply, @Nullable Throwable failure) {
-      outstanding--;
+    void answered(Address from, long start, @Nullable R reply, @Nullable Throwable failure) {
+      outstanding.remove(from);
+      Standing source = standing(from);
       if (failure == null) {
         source.answeredAt = loop.nanoTime();
         source.answeredAfter(loop.nanoTime() - start);
@@ -174,6 +184,7 @@ public final class HedgedReads {
       } else if (TallowException.of(cause).code() == ErrorCode.CORRUPT) {
         corrupt++;
       }
+      wasDenied |= !(cause instanceof CallFailure);
       failures.add(String.valueOf(cause.getMessage()));
       if (!result.isDone()) {
         askNext();

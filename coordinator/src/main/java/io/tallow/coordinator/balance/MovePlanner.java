@@ -117,7 +117,11 @@ final class MovePlanner {
   private boolean isWorthMoving(Carrier heavy, Carrier light) {
     double margin = TOLERANCE * average;
     return heavy.weight() - light.weight() > margin
-        && (heavy.weight() >= average + margin + slack || light.weight() <= average - margin);
+        && (heavy.weight() >= average + margin + slack || isLight(light.weight()));
+  }
+
+  private boolean isLight(double weight) {
+    return weight <= average - TOLERANCE * average;
   }
 
   /** A tenant at its limit takes another node only if it alone makes this one heavy. */
@@ -150,7 +154,12 @@ final class MovePlanner {
             .map(carrier -> shareOf(tenant, carrier))
             .toList();
     int excess = spread.excess(tenant);
-    for (Share small : shares.stream().sorted(Comparator.comparingDouble(Share::weight)).toList()) {
+    // A node that this leaves light would be refilled by further moves.
+    Comparator<Share> leavingFirst =
+        Comparator.comparing((Share share) -> isLight(share.carrier().weight() - share.weight()))
+            .thenComparingDouble(Share::weight)
+            .thenComparingDouble(share -> -share.carrier().weight());
+    for (Share small : shares.stream().sorted(leavingFirst).toList()) {
       if (excess == 0 || moves.size() >= mostMoves) {
         return;
       }

@@ -113,6 +113,19 @@ class BalancingTest {
   }
 
   @Test
+  void aTenantLeavesANodeThatNeedsNoRefillIfItCan() {
+    putTenantOn(TenantSpread.USUAL_MOST_NODES + 1);
+
+    assertThat(
+            plan(
+                List.of(
+                    carrier(101, true, List.of(item(1, 1, 1), ofOtherTenant(2, 15))),
+                    carrier(102, true, List.of(item(3, 2, 1), ofOtherTenant(4, 19))),
+                    carrier(FULL, true, List.of(item(5, 3, 1), ofOtherTenant(6, 23))))))
+        .containsExactly(new Move(5, 101));
+  }
+
+  @Test
   void aRegionLeavesItsCellOnlyIfThatIsHeavyThroughout() {
     Carrier full = carrier(FULL, true, List.of(item(1, 1, 2), item(2, 2, 2), item(3, 3, 2)));
     Carrier elsewhere = carrier(NEW, 1, true, List.of());

@@ -2,6 +2,7 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.HealthState;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -452,12 +453,12 @@ final class Reconciler {
     boolean closuresOpen =
         !orders.closures().isEmpty() && sentAt.remove(lease.id(), index) && !answered;
     boolean releasing = open.stream().anyMatch(r -> r.tenure().goal() == RegionSpec.Goal.RELEASE);
-    long since = (answered && !releasing) || !isHeard(lease) ? term.nanoTime() : attempt.since();
+    long since = (answered && !releasing) || isExcused(lease) ? term.nanoTime() : attempt.since();
     // An order that the full link held up gets the usual time after that has ended.
     Duration deadline =
         workspace.liveness().hasLinkSeemedFull(DEADLINE) ? DEADLINE_ON_A_FULL_LINK : DEADLINE;
     long waited = workspace.fitness().unexcused(lease.node().name(), term.nanoTime() - since);
-    if (waited > deadline.toNanos()) {
+    if (waited > deadline.toNanos() && workspace.liveness().answersAs(lease.node())) {
       membership.revoke(
           lease.id(), answered ? "it did not release a region" : "it ignores its orders");
     }
@@ -478,11 +479,12 @@ final class Reconciler {
         && working.tenure().changedAt() <= index;
   }
 
-  /** A node that is not heard is the watchdog's business, and under strain nobody could help. */
-  private boolean isHeard(Lease lease) {
+  /** A dead node is the watchdog's business, and under strain nobody could help. */
+  private boolean isExcused(Lease lease) {
     Liveness liveness = workspace.liveness();
-    return liveness.answersAs(lease.node())
-        && !workspace.fitness().isStrained()
-        && liveness.canSeal(lease);
+    // A node that is behind is often silent for a moment, which must not start its time anew.
+    return liveness.finding(lease.node().name()).verdict() == HealthState.DEAD
+        || workspace.fitness().isStrained()
+        || !liveness.canSeal(lease);
   }
 }

@@ -78,6 +78,7 @@ final class TextClient {
   private int keys;
   private String token = ROOT;
   private boolean keysLiterals = true;
+  private boolean isLasting = true;
   private Duration patience = TIMEOUT;
 
   TextClient(World world, SimulatedCluster cluster) {
@@ -107,8 +108,15 @@ final class TextClient {
     return this;
   }
 
+  /** Its later statements wait for locks as those over HTTP do. */
+  TextClient withoutConnection() {
+    isLasting = false;
+    return this;
+  }
+
   private Session session(Backend backend, String database) {
-    var session = new Session(backend, database);
+    var session =
+        isLasting ? new Session(backend, database) : Session.ofOneRequest(backend, database);
     session.setKeysLiterals(keysLiterals);
     return session;
   }

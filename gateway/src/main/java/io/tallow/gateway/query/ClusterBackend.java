@@ -262,7 +262,7 @@ final class ClusterBackend implements Backend {
     var goal = principal.isOfAlerts() ? InsertEncoder.Goal.RECORD : InsertEncoder.Goal.STORE;
     CompletableFuture<?> written = write(new InsertEncoder(table, rows, goal));
     // The commit that follows a long load within one request needs time of its own.
-    return StagedName.is(table.name()) ? written.thenRun(statement()::renewPatience) : written;
+    return StagedName.is(table.name()) ? written.thenRun(statement()::noteWork) : written;
   }
 
   @Override

@@ -24,6 +24,7 @@ record ClusterLocks(
     RunningStatement waiting = statement.get();
     // Its place at the door may be needed by the very statement that would release the locks.
     waiting.admission().leave();
+    long since = router.loop().nanoTime();
 
     return waiting
         .resume(
@@ -31,6 +32,7 @@ record ClusterLocks(
                 .job()
                 .failOnStop(completedFuture(this).thenCompose(_ -> ask(waiting, locks, wait))))
         .thenApply(outcome -> {
+          waiting.noteWait(since);
           waiting.renewPatience();
           waiting.restartStepLimit();
           return isHeld(outcome);

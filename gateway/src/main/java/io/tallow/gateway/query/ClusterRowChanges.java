@@ -113,7 +113,7 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
   private <T> CompletableFuture<T> inTurn(CompletableFuture<T> outcome) {
     return outcome
         .handle((_, _) -> {
-          statement.renewPatience();
+          statement.noteWork();
           return statement.resume(outcome).handle((_, _) -> outcome);
         })
         .thenCompose(resumed -> resumed)

@@ -85,7 +85,7 @@ final class RunningStatement {
   private long workedNanos;
   private long stepStart;
   private long stepEnd;
-  private Deadline patience;
+  private final Patience patience;
 
   /** It is set while a step runs. */
   private Loop.@Nullable Timer timer;
@@ -106,7 +106,7 @@ final class RunningStatement {
     this.stepEnd = stepStart;
     this.idleResults = shared.statements.idleResults();
     this.memory = resources.queries();
-    this.patience = Deadline.after(loop, Router.PATIENCE);
+    this.patience = new Patience(loop, job);
   }
 
   Job job() {
@@ -392,9 +392,8 @@ final class RunningStatement {
     return new ReadContext(job, Deadline.after(loop, left), patience(), observer);
   }
 
-  /** All waits since the statement last got anywhere share one limit. */
   Deadline patience() {
-    return timer == null ? Deadline.after(loop, Router.PATIENCE) : patience;
+    return timer == null ? Deadline.after(loop, Router.PATIENCE) : patience.deadline();
   }
 
   /**
@@ -411,11 +410,17 @@ final class RunningStatement {
   /** Forgets the waits so far. */
   void noteProgress() {
     awaitedNanos = 0;
-    renewPatience();
+    noteWork();
   }
 
+  /** The time so far went into work, of which the job may not know. */
+  void noteWork() {
+    patience.restart();
+  }
+
+  /** The statement has got what it waited for. */
   void renewPatience() {
-    patience = Deadline.after(loop, Router.PATIENCE);
+    patience.renew();
   }
 
   /** Waits for another node, but not past the statement's patience or its end. */
@@ -423,7 +428,12 @@ final class RunningStatement {
     long since = loop.nanoTime();
     return counted(
         resume(job.failOnStop(patience().bound(answer, "no coordinator answered in time")))
-            .whenComplete((_, _) -> awaitedNanos += loop.nanoTime() - since));
+            .whenComplete((_, _) -> noteWait(since)));
+  }
+
+  /** A write that follows has so much less time. */
+  void noteWait(long since) {
+    awaitedNanos += loop.nanoTime() - since;
   }
 
   <T> CompletableFuture<T> counted(CompletableFuture<T> wait) {

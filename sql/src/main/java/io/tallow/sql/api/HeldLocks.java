@@ -94,6 +94,10 @@ public final class HeldLocks {
         .thenCompose(backend ->
             backend.locks().take(locks, waits ? nextWait(statement, since) : Duration.ZERO))
         .whenComplete((isTaken, failure) -> {
+          // A connection waits for as long as its client has chosen, apart from other waits.
+          if (failure == null && statement.isLasting()) {
+            statement.backend().noteProgress();
+          }
           if (failure == null && !isTaken && waits) {
             poll(statement, locks, true, since, outcome);
           } else if (failure == null) {

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HedgedReadsTest {
   private final World world = new World(1);
@@ -50,12 +52,13 @@ class HedgedReadsTest {
     assertThat(Duration.ofNanos(world.nanoTime() - start)).isLessThan(Duration.ofMillis(50));
   }
 
-  @Test
-  void anObjectThatTheOthersLackIsNotAwaitedFromAStalledDisk() {
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void anObjectThatTheOthersLackIsNotAwaitedFromAStalledDisk(String stalled) {
     var peers = new PeerNetwork(reader.loop(), reader.network(), Role.STORAGE);
     peers.serve(_ -> new CompletableFuture<>());
     isMissing = true;
-    world.machine("a").pause();
+    world.machine(stalled).pause();
 
     var read =
         new HedgedReads(reader.loop(), peers)

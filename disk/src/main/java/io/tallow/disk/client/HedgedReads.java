@@ -132,6 +132,8 @@ public final class HedgedReads {
           .whenComplete((reply, failure) -> answered(source, start, reply, failure));
       if (!unasked.isEmpty()) {
         watch(standing(source), start, 1);
+      } else if (wasDenied) {
+        hedge = loop.schedule(LONGEST_SILENCE, this::askNext);
       }
     }
 

@@ -4,6 +4,6 @@
 
 **Cause.** The leader began the node's 10 s afresh whenever it looked during a silence of a quarter of a second. A node that is behind has many of those.
 
-**Fix.** Only a node that is found dead starts afresh, since the watchdog then decides.
+**Fix.** Only a silence of over a second does that. Asking for a verdict of death was too much: nodes behind a split then lost their leases as it healed.
 
 **Test.** `BusyNodesTest.aNodeThatStaysBehindAndIgnoresItsOrdersLosesItsRegions`.

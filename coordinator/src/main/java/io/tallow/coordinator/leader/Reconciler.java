@@ -2,7 +2,6 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
-import io.tallow.coordinator.health.HealthState;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -52,6 +51,8 @@ final class Reconciler {
 
   /** A connection that keeps losing packets waits ever longer between its tries. */
   private static final Duration DEADLINE_ON_A_FULL_LINK = Duration.ofMinutes(2);
+
+  private static final Duration MOMENT = Duration.ofSeconds(1);
 
   /** A late answer is dropped, so a time-out that stayed too short would never be met. */
   private static final Backoff TIMEOUTS = Backoff.doubling(CALL_TIMEOUT, DEADLINE);
@@ -479,11 +480,12 @@ final class Reconciler {
         && working.tenure().changedAt() <= index;
   }
 
-  /** A dead node is the watchdog's business, and under strain nobody could help. */
+  /** A silent node is the watchdog's business, and under strain nobody could help. */
   private boolean isExcused(Lease lease) {
     Liveness liveness = workspace.liveness();
     // A node that is behind is often silent for a moment, which must not start its time anew.
-    return liveness.finding(lease.node().name()).verdict() == HealthState.DEAD
+    return (!liveness.answersAs(lease.node())
+            && liveness.silence(lease.node().name()).compareTo(MOMENT) > 0)
         || workspace.fitness().isStrained()
         || !liveness.canSeal(lease);
   }

@@ -1,6 +1,6 @@
 # Two coordinators of three do nothing
 
-**Still open.** It was known from [the design of pacts](restarting-without-the-third.md), and model-run testing from outside showed two cases on real processes:
+**Mostly closed** [by an earlier pact](the-waits-that-safety-needs.md). It was known from [the design of pacts](restarting-without-the-third.md), and model-run testing from outside showed two cases on real processes:
 
 | Case | Result |
 |---|---|

@@ -7,6 +7,7 @@ import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,7 @@ final class Absences {
   private final Supplier<CompletableFuture<List<NodeIdentity>>> disks;
   private final Map<String, Long> lastSeen = new HashMap<>();
   private final Map<String, Integer> exchanges = new HashMap<>();
+  private final Set<String> gone = new HashSet<>();
   private long reviewedAt;
   private long outdatedPact;
   private boolean askingWitnesses;
@@ -57,6 +59,14 @@ final class Absences {
     }
   }
 
+  /**
+   * Nothing listens at the peer's address. It will come back as a restarted member, which needs
+   * both others anyway, so even a pact that cannot be voided costs nothing.
+   */
+  void refused(String peer) {
+    gone.add(peer);
+  }
+
   /** A member is absent only if neither of the others reaches it. */
   void answered(String peer, Standing standing, boolean admitted, Set<String> present) {
     notePacts(standing.pact());
@@ -66,6 +76,7 @@ final class Absences {
       Pact barring = guard.barredBy(name, peer);
       if (name.equals(peer) || standing.reaches().contains(name)) {
         member.setValue(loop.nanoTime());
+        gone.remove(name);
         // One that has restarted needs to be vouched for, unless it can ask both.
         boolean needsPact = !standing.admitted() && name.equals(peer) && present.size() == 1;
         if (leavesOut(own, name) && !needsPact) {
@@ -77,7 +88,7 @@ final class Absences {
       } else if (own == null && admitted && isLongAbsent(name, standing)) {
         inTurn(() -> leaveOut(name, 0));
       } else if (own == null && admitted && isWorthTrying(member.getValue())) {
-        inTurn(() -> leaveOut(name, PactWitnesses.MOST));
+        inTurn(() -> leaveOut(name, gone.contains(name) ? 0 : PactWitnesses.MOST));
       } else if (own != null && standing.admitted()) {
         // No new pact can be made with a partner that has restarted since the review began.
         if (own.id() == outdatedPact) {

@@ -347,6 +347,9 @@ final class PeerWatch {
   private void missed(String peer, Throwable failure) {
     largePackets.missedPoll(peer);
     boolean isGone = failure instanceof CallFailure call && call.kind() == CallFailure.Kind.REFUSED;
+    if (isGone) {
+      absences.refused(peer);
+    }
     boolean isAwaited = !isGone && isPatientWith(peer) && patienceLeft(peer).isPositive();
     if (!isAwaited && present.remove(peer) != null) {
       List.copyOf(nextPolls.keySet()).forEach(other -> pollAfter(Duration.ZERO, other));

@@ -133,6 +133,17 @@ class AbsencesTest {
     assertThat(guard.pact()).isNull();
   }
 
+  /** It will come back as a restarted member, which needs both others with or without a pact. */
+  @Test
+  void aMemberWhoseProcessIsGoneIsSoonLeftOutWithAnyWitnesses() {
+    Stream.of("a", "b", "c").forEach(this::startDisk);
+    absences.refused("absent");
+
+    hearThePartnerFor(Duration.ofSeconds(3));
+
+    assertThat(guard.pact().vouches()).isTrue();
+  }
+
   private void hearThePartnerFor(Duration time) {
     for (long poll = 0; poll < time.dividedBy(POLL); poll++) {
       hearThePartner(true);

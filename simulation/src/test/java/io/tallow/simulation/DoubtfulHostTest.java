@@ -25,7 +25,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Service while a host of seven stays slow or half cut off. All times are simulated. */
 @ParameterizedClass(name = "with a deputy: {0}")
@@ -299,9 +298,6 @@ final class DoubtfulHostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a link that leading fills cannot be told from a cut that a successor would not have",
-      withExceptions = AssertionError.class)
   void leadershipGoesRoundOnlyOnceWhenLeadingIsWhatCutsAHostOff() {
     assertThat(cutOffEachLeaderForFiveMinutes()).hasSizeLessThanOrEqualTo(4);
   }

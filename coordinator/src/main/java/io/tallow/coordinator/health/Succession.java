@@ -109,14 +109,23 @@ public final class Succession {
   }
 
   /**
-   * A link that the leader's traffic fills looks like a cut, whichever host leads. So each time the
-   * role comes straight back, the leader bears a cut for longer. It never stays for good, since a
-   * real cut may keep it from ending a failover.
+   * A link that the leader's traffic fills looks like a cut, whichever host leads. So once the role
+   * has come straight back, the leader stays for as long as relays get its work done. If regions
+   * wait, the cut may be real, and it only bears that for longer each time.
    */
   private Duration bearableCut() {
     return last.successor != null && liveness.answersAs(last.successor)
         ? cutAfterReturn
         : USUAL_CUT;
+  }
+
+  private boolean isCutHarmless(boolean isStranded) {
+    return bearableCut().compareTo(USUAL_CUT) > 0
+        && !isStranded
+        && term.nanoTime() - startedAt < STAY_AFTER_RELAPSE.toNanos()
+        && state.regions().opening().isEmpty()
+        && state.leases().all().stream()
+            .allMatch(lease -> lease.isLive() || state.regions().countOwnedBy(lease.id()) == 0);
   }
 
   /** Any successor would answer as late under the same work, and would have to begin it again. */
@@ -174,7 +183,7 @@ public final class Succession {
     boolean isStranded = term.environment().network().isStranded();
     boolean isCutOff =
         isStranded || (own.verdict() == HealthState.CUT_OFF && !liveness.seemsLinkFull());
-    periodsCutOff = isCutOff ? periodsCutOff + 1 : 0;
+    periodsCutOff = isCutOff && !isCutHarmless(isStranded) ? periodsCutOff + 1 : 0;
     // No fence gets through, and a follower has shown that it is not cut from the same nodes.
     Duration cutFor =
         PERIOD.multipliedBy(periodsCutOff).plus(isStranded ? USUAL_CUT : Duration.ZERO);

@@ -25,7 +25,7 @@ final class ReplyTimeTest extends SqlStage {
     var holder =
         new TextClient(stage.world, stage.cluster, stage.cluster.machines(Role.GATEWAY).getFirst())
             .connect(DATABASE);
-    holder.apply("BEGIN");
+    assertThat(holder.apply("BEGIN").error()).isEmpty();
     assertThat(holder.apply("SELECT v FROM assets WHERE k = 'a' FOR UPDATE").error()).isEmpty();
     long start = stage.world.nanoTime();
     var update =
@@ -34,7 +34,7 @@ final class ReplyTimeTest extends SqlStage {
     stallOwners();
     stage.world.runFor(Duration.ofMillis(800));
     assertThat(update).isNotDone();
-    holder.apply("ROLLBACK");
+    assertThat(holder.apply("ROLLBACK").error()).isEmpty();
 
     assertRefusedInTime(update, start);
   }

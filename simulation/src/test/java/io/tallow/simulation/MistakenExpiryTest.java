@@ -66,6 +66,18 @@ final class MistakenExpiryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE t", "DROP TABLE t"})
+  void aLongerWindowDoesNotReopenTheTtlOfADroppedTable(String statement) {
+    run("ALTER TABLE t SET (ttl = '10 days')");
+    stage.world.runFor(WINDOW.plusSeconds(1));
+    run(statement);
+    run("ALTER DATABASE south SET (undrop_window = '1 day')");
+    run("UNDROP TABLE t");
+    run("ALTER TABLE t SET (ttl = '1 year')");
+    assertThat(count()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void mendingTheClocksBringsTheRowsBack(boolean startsAhead) {
     if (startsAhead) {

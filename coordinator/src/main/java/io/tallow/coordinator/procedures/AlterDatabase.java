@@ -77,7 +77,7 @@ sealed interface AlterDatabase extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       if (context.expiryTime() == Probe.UNKNOWN_TIME
-          && (tablesOf(context, altered.id()).stream().anyMatch(table -> table.ttlCut() != null)
+          && (withDropped(context, altered.id()).anyMatch(AlterDatabase::hasCut)
               || !raisedBy(context, altered).isEmpty())) {
         return context.waitForTime();
       }
@@ -132,11 +132,16 @@ sealed interface AlterDatabase extends Task {
     for (Table table : context.catalog().droppedOf(altered.id())) {
       TableSchema kept = table.schema();
       TableSchema raised = inherited.under(altered.options().ttlNanos(), kept);
-      if (raised.ttlNanos() != kept.ttlNanos()) {
-        // No row has been deleted since the drop.
-        Dropped dropped = requireNonNull(table.dropped());
-        var change = TtlChange.of(context, kept, expiry.asOf(dropped.atNanos()));
-        changes.add(new Change.TableKept(change.withRegionsOf(kept, raised), dropped));
+      // No row has been deleted since the drop.
+      Dropped dropped = requireNonNull(table.dropped());
+      Expiry atDrop = expiry.asOf(dropped.atNanos());
+      TableSchema next =
+          raised.ttlNanos() == kept.ttlNanos()
+              ? kept
+              : TtlChange.of(context, kept, atDrop).withRegionsOf(kept, raised);
+      next = next.withEachExpiry(atDrop::settled);
+      if (!next.equals(kept)) {
+        changes.add(new Change.TableKept(next, dropped));
       }
     }
     return changes;
@@ -145,13 +150,22 @@ sealed interface AlterDatabase extends Task {
   /** The ids of the tables that get a longer TTL, dropped ones too. */
   private static Set<Long> raisedBy(Context context, Database altered) {
     var inherited = new InheritedTtl(context, altered.id());
-    return Stream.concat(
-            tablesOf(context, altered.id()).stream(),
-            context.catalog().droppedOf(altered.id()).stream().map(Table::schema))
+    return withDropped(context, altered.id())
         .filter(table ->
             inherited.under(altered.options().ttlNanos(), table).ttlNanos() != table.ttlNanos())
         .map(TableSchema::id)
         .collect(Collectors.toSet());
+  }
+
+  private static Stream<TableSchema> withDropped(Context context, long databaseId) {
+    return Stream.concat(
+        tablesOf(context, databaseId).stream(),
+        context.catalog().droppedOf(databaseId).stream().map(Table::schema));
+  }
+
+  private static boolean hasCut(TableSchema table) {
+    return table.ttlCut() != null
+        || table.allRollups().stream().anyMatch(view -> view.expiryOn(table).ttlCut() != null);
   }
 
   private static List<Change> markAll(

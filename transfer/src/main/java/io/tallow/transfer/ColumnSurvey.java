@@ -26,6 +26,8 @@ final class ColumnSurvey {
   private final Set<String> missing;
   private final EnumSet<NumberStyle> styles = EnumSet.allOf(NumberStyle.class);
   private final EnumSet<NumberStyle> stylesWithFractions = EnumSet.noneOf(NumberStyle.class);
+  private final EnumSet<NumberStyle> stylesWithGroups = EnumSet.noneOf(NumberStyle.class);
+  private boolean hasUnmarkedNumber;
   private long numbers;
   private long quantities;
   private long truthValues;
@@ -102,8 +104,9 @@ final class ColumnSurvey {
     if (withPoint == null && withComma == null) {
       return false;
     }
-    observeReading(NumberStyle.POINT, withPoint);
-    observeReading(NumberStyle.COMMA, withComma);
+    observeReading(NumberStyle.POINT, text, withPoint);
+    observeReading(NumberStyle.COMMA, text, withComma);
+    hasUnmarkedNumber |= Objects.equals(withPoint, withComma);
     if (firstAmbiguous == null && styles.size() > 1 && !Objects.equals(withPoint, withComma)) {
       firstAmbiguous = place(line, text);
     }
@@ -111,7 +114,10 @@ final class ColumnSurvey {
     return true;
   }
 
-  private void observeReading(NumberStyle style, @Nullable String number) {
+  private void observeReading(NumberStyle style, String text, @Nullable String number) {
+    if (number != null && style.hasGroupMark(text)) {
+      stylesWithGroups.add(style);
+    }
     if (number == null) {
       styles.remove(style);
     } else if (NumberStyle.isWhole(number)) {
@@ -151,22 +157,37 @@ final class ColumnSurvey {
     return numbers > others && styles.size() == 1 ? styles.stream().findFirst() : Optional.empty();
   }
 
+  boolean surelyGroupsThousands() {
+    return provenStyle().filter(stylesWithGroups::contains).isPresent();
+  }
+
   /** The style to read it in, given that of the other columns. */
-  NumberStyle style(Optional<NumberStyle> ofFile) throws TransferException {
+  NumberStyle style(FileStyle ofFile) throws TransferException {
     if (styles.size() == 1) {
       return styles.iterator().next();
     }
-    if (ofFile.isEmpty() && firstAmbiguous != null) {
+    if (firstAmbiguous != null && !isSettledBy(ofFile)) {
       throw new TransferException(
           firstAmbiguous + " may be a fraction or thousands; give --decimal point or comma");
     }
-    return ofFile.orElse(NumberStyle.POINT);
+    return Objects.requireNonNullElse(ofFile.style(), NumberStyle.POINT);
+  }
+
+  /**
+   * Files do mix styles, and few group thousands. So a mark is taken for thousands only on more
+   * evidence. A number without a mark is some, since a fixed three decimals would leave none.
+   */
+  private boolean isSettledBy(FileStyle ofFile) {
+    return ofFile.style() != null
+        && (!stylesWithGroups.contains(ofFile.style())
+            || ofFile.groupsThousands()
+            || (ofFile.isProven() && hasUnmarkedNumber));
   }
 
   /**
    * As text, numbers would sort and compare wrongly, so that is never chosen for them in silence.
    */
-  ValueType type(Optional<NumberStyle> ofFile) throws TransferException {
+  ValueType type(FileStyle ofFile) throws TransferException {
     long numeric = numbers + quantities;
     if (guarded || holdsCodes() || (words.size() > MOST_STATUS_WORDS && others > numeric)) {
       return ValueType.TEXT;

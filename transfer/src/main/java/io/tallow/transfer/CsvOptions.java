@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -19,6 +20,8 @@ import picocli.CommandLine.TypeConversionException;
 final class CsvOptions {
   static final List<String> USUAL_MISSING =
       List.of("NaN", "nan", "NAN", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None", "-", "\\N");
+
+  private static final Pattern COMMA_BETWEEN_DIGITS = Pattern.compile("\\d,\\d");
 
   /** The other options apply to Parquet too. */
   static final List<String> ONLY_FOR_CSV =
@@ -111,10 +114,9 @@ final class CsvOptions {
 
   @Option(
       names = "--missing",
-      split = ",",
-      paramLabel = "TEXT",
+      paramLabel = "TEXT[,TEXT...]",
       description = "More ways to write 'no value', beside NaN, NA, NULL, - and the like.")
-  List<String> missing = new ArrayList<>();
+  private List<String> missingLists = new ArrayList<>();
 
   @Option(
       names = "--types",
@@ -154,6 +156,22 @@ final class CsvOptions {
         throw new TypeConversionException(
             TransferException.quote(name)
                 + " is no zone; give a region such as Europe/Berlin, or an offset such as -05:00");
+      }
+    }
+  }
+
+  List<String> missing() {
+    return missingLists.stream().flatMap(list -> Stream.of(list.split(","))).toList();
+  }
+
+  /** Call it for a file with decimal commas, where -9999,0 may be one mark or two. */
+  void requireClearMissing() throws TransferException {
+    for (String list : missingLists) {
+      if (COMMA_BETWEEN_DIGITS.matcher(list).find()) {
+        throw new TransferException(
+            ("--missing %s may be one number or two; write a fraction with a point, or repeat the"
+                    + " option for each number")
+                .formatted(TransferException.quote(list)));
       }
     }
   }

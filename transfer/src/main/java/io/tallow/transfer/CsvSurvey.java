@@ -10,7 +10,6 @@ import io.tallow.transfer.CsvRows.Source;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +28,7 @@ final class CsvSurvey {
   private final CsvOptions options;
   private final Progress progress;
   private final Set<String> missing = new HashSet<>(CsvOptions.USUAL_MISSING);
+  private final List<String> statedMissing;
   private final TimeSurvey times;
   private final HiddenRows hiddenRows;
   private final SecondHeader secondHeader;
@@ -48,7 +48,8 @@ final class CsvSurvey {
     this.header = header;
     this.options = options;
     this.progress = progress;
-    missing.addAll(options.missing);
+    statedMissing = options.missing();
+    missing.addAll(statedMissing);
     times = new TimeSurvey(options.timeSpellings(), header.timeNames());
     hiddenRows = new HiddenRows(header, options);
     secondHeader = new SecondHeader(header, options, missing);
@@ -93,7 +94,7 @@ final class CsvSurvey {
       }
       progress.note("left out %,d bad rows".formatted(skipped.cardinality()));
     }
-    Optional<NumberStyle> fileStyle = fileStyle();
+    FileStyle fileStyle = fileStyle();
     if (!likeHeader.isEmpty()) {
       settleLinesLikeHeader(holdsOnlyText(fileStyle));
     }
@@ -159,7 +160,7 @@ final class CsvSurvey {
             statedZone.assumedUtc(),
             sources,
             missing,
-            Set.copyOf(options.missing),
+            Set.copyOf(statedMissing),
             skipped,
             rows);
     if (times.hasRepeatedHour()) {
@@ -177,13 +178,16 @@ final class CsvSurvey {
     return type == null ? null : TableColumn.of(name, type);
   }
 
-  private Source source(TableColumn column, int position, Optional<NumberStyle> fileStyle)
+  private Source source(TableColumn column, int position, FileStyle fileStyle)
       throws TransferException {
     ColumnSurvey cells = columns.get(position);
     NumberStyle style = column.type().isNumber() ? cells.style(fileStyle) : NumberStyle.POINT;
+    if (style == NumberStyle.COMMA) {
+      options.requireClearMissing();
+    }
     TypeName chosen = declared.get(position);
     List<String> missingNumbers =
-        options.missing.stream()
+        statedMissing.stream()
             .flatMap(mark ->
                 Stream.of(style, NumberStyle.POINT)
                     .flatMap(each -> Stream.ofNullable(each.read(mark)))
@@ -205,7 +209,7 @@ final class CsvSurvey {
     return !cells.isEmpty() && cells.stream().allMatch(header.top()::isTime);
   }
 
-  private ValueType typeOf(int position, Optional<NumberStyle> fileStyle) throws TransferException {
+  private ValueType typeOf(int position, FileStyle fileStyle) throws TransferException {
     TableColumn given = known.get(position);
     ColumnSurvey column = columns.get(position);
     return given != null
@@ -213,7 +217,7 @@ final class CsvSurvey {
         : column.isEmpty() ? ValueType.TEXT : column.type(fileStyle);
   }
 
-  private boolean holdsOnlyText(Optional<NumberStyle> fileStyle) throws TransferException {
+  private boolean holdsOnlyText(FileStyle fileStyle) throws TransferException {
     for (int position = 0; position < columns.size(); position++) {
       if (typeOf(position, fileStyle) != ValueType.TEXT) {
         return false;
@@ -304,7 +308,7 @@ final class CsvSurvey {
     if (options.noTime
         && tags.stream()
             .map(line::cell)
-            .anyMatch(cell -> cell.isEmpty() || options.missing.contains(cell))) {
+            .anyMatch(cell -> cell.isEmpty() || statedMissing.contains(cell))) {
       return "a column of its key has no value";
     }
     for (int position : halvesOfDay) {
@@ -334,23 +338,16 @@ final class CsvSurvey {
                 : "s for Unix seconds or excel for day numbers");
   }
 
-  /**
-   * The style that all telling columns of numbers share. Commas between cells imply points, so a
-   * column that tells otherwise, and may hold lists such as "3,17", leaves the others open.
-   */
-  private Optional<NumberStyle> fileStyle() {
-    var proven = EnumSet.noneOf(NumberStyle.class);
-    if (header.file().separator() == ',') {
-      proven.add(NumberStyle.POINT);
-    }
+  private FileStyle fileStyle() {
+    List<ColumnSurvey> ofNumbers = new ArrayList<>();
     for (int position = 0; position < columns.size(); position++) {
       TableColumn given = known.get(position);
       ColumnSurvey column = columns.get(position);
       if (!header.names().get(position).isEmpty()
           && (given == null ? column.holdsOnlyNumbers() : given.type().isNumber())) {
-        column.provenStyle().ifPresent(proven::add);
+        ofNumbers.add(column);
       }
     }
-    return proven.size() == 1 ? proven.stream().findFirst() : Optional.empty();
+    return FileStyle.of(header.file().separator(), ofNumbers);
   }
 }

@@ -7,12 +7,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The kinds of file. */
 enum Format {
-  CSV,
-  LINES,
-  PARQUET;
+  CSV("CSV"),
+  LINES("line protocol"),
+  PARQUET("Parquet");
 
   private static final Pattern URL = Pattern.compile("(?s)\\p{Alpha}[\\w+.-]+:/.*");
   private static final Pattern EXTENSION = Pattern.compile("(?s).+\\.(\\d?\\p{Alpha}\\p{Alnum}*)");
+
+  final String title;
+
+  Format(String title) {
+    this.title = title;
+  }
 
   /** A name that promises another format is refused, unless the user has chosen one. */
   static Format ofExport(Path file, @Nullable Format chosen) throws TransferException {

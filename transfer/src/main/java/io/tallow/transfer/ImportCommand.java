@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,7 +48,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--table",
-      description = "The table, for CSV or Parquet. Line protocol names its own.")
+      description = "The table. Line protocol names its own, which must then be this one.")
   private @Nullable String table;
 
   @Option(
@@ -83,7 +84,7 @@ public final class ImportCommand implements Callable<Integer> {
           Files.copy(pipe, path);
         }
       }
-      long rows = load(new SourceFile(path, encoding));
+      long rows = load(new SourceFile(path, encoding), scratch.path());
       command.commandLine().getOut().printf(Locale.ROOT, "imported %,d rows%n", rows);
       return 0;
     } catch (CharacterCodingException notText) {
@@ -102,7 +103,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private long load(SourceFile source) throws IOException {
+  private long load(SourceFile source, Path scratch) throws IOException {
     TallowClient client = gateway.client();
     var progress = new Progress(command.commandLine().getErr());
     boolean lines = table == null && !file.toString().matches("(?i).*\\.[ct]sv(\\.gz)?");
@@ -110,26 +111,34 @@ public final class ImportCommand implements Callable<Integer> {
     Format chosen =
         Objects.requireNonNullElse(format, lines && named == Format.CSV ? Format.LINES : named);
     chosen.requireFitFor(file);
+    refuseOptionsOfOtherFormats(chosen);
     if (chosen == Format.LINES) {
       TableImport.createDatabaseIfMissing(client, database);
       var sender =
           new LineSender(client, database, Objects.requireNonNullElse(precision, "ns"), progress);
-      return new LineImport(sender, precision != null, progress).run(source);
+      return new LineImport(sender, table, precision != null, progress).run(source.asUtf8(scratch));
     }
     if (table == null) {
       throw new ParameterException(
-          command.commandLine(),
-          "A " + (chosen == Format.CSV ? "CSV" : "Parquet") + " file needs --table");
+          command.commandLine(), "A " + chosen.title + " file needs --table");
     }
     var target = new TableImport(client, database, table, progress);
-    if (chosen == Format.CSV) {
-      return target.csv(source, csv);
-    }
-    for (String option : CsvOptions.ONLY_FOR_CSV) {
+    return chosen == Format.CSV ? target.csv(source, csv) : target.parquet(source.path(), csv);
+  }
+
+  private void refuseOptionsOfOtherFormats(Format chosen) {
+    Stream<String> foreign =
+        switch (chosen) {
+          case CSV -> Stream.of("--precision");
+          case PARQUET -> Stream.concat(Stream.of("--precision"), CsvOptions.ONLY_FOR_CSV.stream());
+          case LINES ->
+              CommandSpec.forAnnotatedObject(new CsvOptions()).optionsMap().keySet().stream();
+        };
+    for (String option : foreign.toList()) {
       if (command.commandLine().getParseResult().hasMatchedOption(option)) {
-        throw new ParameterException(command.commandLine(), option + " does not apply to Parquet");
+        throw new ParameterException(
+            command.commandLine(), option + " does not apply to " + chosen.title);
       }
     }
-    return target.parquet(source.path(), csv);
   }
 }

@@ -5,12 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.gateway.lineprotocol.LineEnds;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Imports a file of line protocol. It only cuts the file between entries; the server parses. */
+/**
+ * Imports a file of line protocol. It only cuts the file between entries. The server parses, and so
+ * refuses just the lines whose bytes are no UTF-8.
+ */
 final class LineImport {
   /** How far ahead a string's end is looked for. That is far more than any good line takes. */
   private static final int LOOKAHEAD = 4 << 20;
@@ -18,6 +23,7 @@ final class LineImport {
   private static final Pattern COARSE_TIME = Pattern.compile(" (1\\d{9}((?:\\d{3}){0,2}))\\s*$");
 
   private final LineSender sender;
+  private final @Nullable String writtenTable;
   private final boolean precisionGiven;
   private final Progress progress;
   private final InfluxDump dump = new InfluxDump();
@@ -25,7 +31,8 @@ final class LineImport {
   private boolean inEndlessLine;
   private long entries;
 
-  LineImport(LineSender sender, boolean precisionGiven, Progress progress) {
+  LineImport(LineSender sender, @Nullable String table, boolean precisionGiven, Progress progress) {
+    this.writtenTable = table == null ? null : LineWriter.escapeTable(table);
     this.precisionGiven = precisionGiven;
     this.sender = sender;
     this.progress = progress;
@@ -33,29 +40,29 @@ final class LineImport {
 
   /** Returns the number of entries. */
   long run(SourceFile file) throws IOException {
-    char[] buffer = new char[1 << 16];
-    var window = new StringBuilder();
-    try (Reader text = file.open()) {
-      for (int length; (length = text.read(buffer)) >= 0; ) {
-        window.append(buffer, 0, length);
-        if (window.length() >= 2 * LOOKAHEAD && !Character.isHighSurrogate(buffer[length - 1])) {
-          takeEntries(window, LOOKAHEAD);
-          progress.show("importing", entries, 0);
-        }
+    try (InputStream bytes = file.openBytes()) {
+      byte[] window = new byte[2 * LOOKAHEAD + Body.PADDING];
+      int length = bytes.readNBytes(window, 0, 2 * LOOKAHEAD);
+      while (length == 2 * LOOKAHEAD) {
+        int taken = Math.min(length, takeEntries(new Body(window, length), LOOKAHEAD));
+        progress.show("importing", entries, 0);
+        length -= taken;
+        System.arraycopy(window, taken, window, 0, length);
+        length += bytes.readNBytes(window, length, taken);
       }
+      takeEntries(new Body(window, length), 0);
     }
-    takeEntries(window, 0);
     sender.finish();
     return entries;
   }
 
-  /** Takes entries out of the window until at most so many bytes are left. */
-  private void takeEntries(StringBuilder window, int kept) throws IOException {
-    Body body = Body.copyOf(window.toString().getBytes(UTF_8));
+  /** Takes entries until at most {@code kept} bytes are left, and returns where those begin. */
+  private int takeEntries(Body body, int kept) throws IOException {
     byte[] bytes = body.bytes();
     var ends = new LineEnds(body);
     int start = 0;
     while (start < body.length() - kept) {
+      start = ends.skipByteOrderMark(start);
       int end = ends.find(start);
       if (end == LineEnds.UNKNOWN) {
         end = ends.endOfDoubt(start);
@@ -70,7 +77,7 @@ final class LineImport {
       String text = new String(bytes, start, end - start, UTF_8);
       // The server refuses the start of a line that outgrows the window, and the rest is no line.
       if (!inEndlessLine) {
-        take(text);
+        take(text, Arrays.copyOfRange(bytes, start, end));
       }
       inEndlessLine = end >= body.length() - 1;
       entryLine += text.chars().filter(each -> each == '\n').count() + (inEndlessLine ? 0 : 1);
@@ -79,19 +86,32 @@ final class LineImport {
         break;
       }
     }
-    window.setLength(0);
-    window.append(new String(bytes, start, Math.max(0, body.length() - start), UTF_8));
+    return start;
   }
 
-  private void take(String text) throws IOException {
+  private void take(String text, byte[] entry) throws IOException {
     String bare = text.stripLeading();
     if (bare.startsWith("#")) {
       dump.observeComment(bare.strip(), entryLine);
     } else if (!bare.isEmpty() && !dump.isStatement(text)) {
+      requireTable(bare);
       if (entries++ == 0 && !precisionGiven) {
         refuseCoarseTime(text);
       }
-      sender.add(text + "\n", entryLine);
+      sender.add(entry, entryLine);
+    }
+  }
+
+  /** A user who names a copy must not overwrite the table that the lines were exported from. */
+  private void requireTable(String entry) throws IOException {
+    if (writtenTable != null
+        && !entry.startsWith(writtenTable + ",")
+        && !entry.startsWith(writtenTable + " ")) {
+      sender.flush();
+      throw new TransferException(
+          ("line %d is not for --table, and line protocol names its own table; the import stopped"
+                  + " before this line. Leave out --table, or use CSV to fill another table")
+              .formatted(entryLine));
     }
   }
 

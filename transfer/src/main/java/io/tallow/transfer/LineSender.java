@@ -1,12 +1,11 @@
 package io.tallow.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tallow.client.Parallel;
 import io.tallow.client.Reply;
 import io.tallow.client.TallowClient;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -20,16 +19,18 @@ final class LineSender {
   private static final int PART_SIZE = 1 << 20;
   private static final int REFUSALS_SHOWN = 10;
   private static final Pattern SOME_REFUSED = Pattern.compile("\\d refused, the rest stored: ");
+  private static final Pattern NOT_TEXT = Pattern.compile("not valid UTF-8|control character");
   private static final Pattern LINE_NUMBER = Pattern.compile("\\bline (\\d{1,9}):");
 
   private final TallowClient client;
   private final String database;
   private final String precision;
   private final Progress progress;
-  private final StringBuilder part = new StringBuilder();
+  private final ByteArrayOutputStream part = new ByteArrayOutputStream();
   private LongList fileLines = new LongArrayList();
   private Future<?> sending = CompletableFuture.completedFuture(null);
   private int refusedParts;
+  private boolean metOtherEncoding;
 
   LineSender(TallowClient client, String database, String precision, Progress progress) {
     this.client = client;
@@ -38,21 +39,29 @@ final class LineSender {
     this.progress = progress;
   }
 
-  /** Adds one entry with its line end. It spans several lines if a string in it does. */
-  void add(String entry, long fileLine) throws IOException {
-    part.append(entry);
+  /**
+   * Adds one entry, with or without its line end. It spans several lines if a string in it does.
+   */
+  void add(byte[] entry, long fileLine) throws IOException {
+    part.writeBytes(entry);
     long line = fileLine;
-    for (int at = 0; (at = entry.indexOf('\n', at) + 1) > 0; ) {
-      fileLines.add(line++);
+    for (byte each : entry) {
+      if (each == '\n') {
+        fileLines.add(line++);
+      }
     }
-    if (part.length() >= PART_SIZE) {
+    if (entry[entry.length - 1] != '\n') {
+      part.write('\n');
+      fileLines.add(line);
+    }
+    if (part.size() >= PART_SIZE) {
       send();
     }
   }
 
   /** Returns when all that was added has been answered. */
   void flush() throws IOException {
-    if (!part.isEmpty()) {
+    if (part.size() > 0) {
       send();
     }
     Parallel.join(sending);
@@ -61,14 +70,18 @@ final class LineSender {
   void finish() throws IOException {
     flush();
     if (refusedParts > 0) {
-      throw new TransferException("the server refused some lines, and has stored all the others");
+      throw new TransferException(
+          "the server refused some lines, and has stored all the others"
+              + (metOtherEncoding
+                  ? "; give --encoding only if the whole file is not in UTF-8"
+                  : ""));
     }
   }
 
   private void send() throws IOException {
-    byte[] body = part.toString().getBytes(UTF_8);
+    byte[] body = part.toByteArray();
     LongList numbers = fileLines;
-    part.setLength(0);
+    part.reset();
     fileLines = new LongArrayList();
     Parallel.join(sending);
     sending = Parallel.start(() -> post(body, numbers));
@@ -80,6 +93,7 @@ final class LineSender {
     if (reply.status() != 400 || !SOME_REFUSED.matcher(reply.error()).find()) {
       return reply.orThrow();
     }
+    metOtherEncoding |= NOT_TEXT.matcher(reply.error()).find();
     if (++refusedParts <= REFUSALS_SHOWN) {
       progress.note(
           LINE_NUMBER

@@ -22,9 +22,9 @@ final class LineWriter {
 
   LineWriter(TableShape shape) {
     this.shape = shape;
-    measurement = shape.name().replaceAll("[, ]", "\\\\$0");
+    measurement = escapeTable(shape.name());
     tagKeys = shape.tagNames().stream().map(tag -> "," + escape(tag) + "=").toList();
-    fieldKeys = shape.fields().stream().map(field -> escape(field.name()) + "=").toList();
+    fieldKeys = shape.fields().stream().map(field -> escapeField(field.name()) + "=").toList();
     namesFit =
         shape.time() != null
             && !shape.name().startsWith("#")
@@ -124,6 +124,15 @@ final class LineWriter {
       }
     }
     return !name.isEmpty() && !name.endsWith("\\");
+  }
+
+  static String escapeTable(String name) {
+    return name.replaceAll("[, ]|(?<=\\\\)[=\"]", "\\\\$0");
+  }
+
+  /** A quote needs its backslash only after another. */
+  private static String escapeField(String name) {
+    return escape(name).replace("\\\"", "\\\\\"");
   }
 
   private static String escape(String name) {

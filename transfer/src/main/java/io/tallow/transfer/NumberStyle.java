@@ -15,10 +15,12 @@ enum NumberStyle {
   static final String NOT_A_NUMBER = "NaN()";
 
   private final char decimalMark;
+  private final char groupMark;
   private final Pattern spelling;
 
   NumberStyle(char decimalMark, char groupMark) {
     this.decimalMark = decimalMark;
+    this.groupMark = groupMark;
     String whole = "[1-9]\\d{0,2}(?:[%s '\\u2019\\u00A0\\u202F]\\d{3})+|\\d*".formatted(groupMark);
     this.spelling =
         Pattern.compile(
@@ -66,6 +68,10 @@ enum NumberStyle {
             + (parts.group(3) == null ? "" : "." + parts.group(3))
             + (parts.group(4) == null ? "" : parts.group(4));
     return ofAnySize || Double.isFinite(Double.parseDouble(number)) ? number : null;
+  }
+
+  boolean hasGroupMark(String text) {
+    return text.indexOf(groupMark) >= 0;
   }
 
   static boolean isNumber(String cell) {

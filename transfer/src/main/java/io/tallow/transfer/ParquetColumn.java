@@ -3,6 +3,7 @@ package io.tallow.transfer;
 import static io.tallow.transfer.TransferException.quote;
 
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
 import io.tallow.model.expression.NanText;
@@ -12,6 +13,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.SignStyle;
@@ -94,6 +97,7 @@ record ParquetColumn(ColumnSchema schema, ValueType type, @Nullable ChronoUnit u
   /** Whether it holds dates or times that need a zone. */
   boolean isLocal() {
     return schema.logicalType() instanceof LogicalType.DateType
+        || schema.type() == PhysicalType.INT96
         || (schema.logicalType() instanceof LogicalType.TimestampType time
             && !time.isAdjustedToUTC());
   }
@@ -107,6 +111,10 @@ record ParquetColumn(ColumnSchema schema, ValueType type, @Nullable ChronoUnit u
       return type == ValueType.UNSIGNED
           ? new BigInteger(Long.toUnsignedString(row.getLong(index)))
           : Integer.toUnsignedLong(row.getInt(index));
+    }
+    if (schema.type() == PhysicalType.INT96) {
+      // It names no zone. Spark writes UTC, and others the time as it reads.
+      return LocalDateTime.ofInstant(row.getTimestamp(index), ZoneOffset.UTC);
     }
     return type == ValueType.TIMESTAMP && !isLocal()
         ? row.getTimestamp(index)

@@ -1,11 +1,16 @@
 package io.tallow.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import io.tallow.client.Reply;
 import io.tallow.client.Sql;
 import io.tallow.client.TallowClient;
+import io.tallow.model.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -124,15 +129,31 @@ record TableImport(TallowClient client, String database, String table, Progress 
   }
 
   private void addMissingColumns(TableShape existing, TableShape wanted) throws IOException {
-    var actions = new ArrayList<String>();
-    for (TableColumn field : wanted.fields()) {
-      if (existing.column(field.name()).isEmpty()) {
-        actions.add("ADD COLUMN " + field.definition());
-      }
+    List<TableColumn> missing =
+        wanted.fields().stream().filter(field -> existing.column(field.name()).isEmpty()).toList();
+    if (missing.isEmpty()) {
+      return;
     }
-    if (!actions.isEmpty()) {
-      client.execute(database, "ALTER TABLE " + Sql.name(table) + " " + String.join(", ", actions));
+    if (forbidsNewColumns()) {
+      throw new TransferException(
+          "the table has no column %s, and its database has auto_create = false; correct the name, or add the column first"
+              .formatted(CsvHeader.list(missing.stream().map(TableColumn::name).toList())));
     }
+    String statement =
+        missing.stream()
+            .map(field -> "ADD COLUMN " + field.definition())
+            .collect(joining(", ", "ALTER TABLE " + Sql.name(table) + " ", ""));
+    progress.note(statement);
+    client.execute(database, statement);
+  }
+
+  private boolean forbidsNewColumns() throws IOException {
+    String query =
+        "SELECT 1 FROM system.tables WHERE database = %s AND table_name = %s AND NOT auto_create"
+            .formatted(Sql.literal(database), Sql.literal(table));
+    Reply reply = TallowClient.retrying(() -> client.sql(database, query));
+    // Amid an upgrade, a gateway of 0.6.0 lacks that column.
+    return !reply.code().equals(ErrorCode.UNKNOWN_COLUMN.sqlState()) && reply.rows().size() > 0;
   }
 
   /** Returns the number of rows. */
@@ -150,7 +171,7 @@ record TableImport(TallowClient client, String database, String table, Progress 
               inserts.flush();
             }
             if (isLine) {
-              sender.add(entry.value(), entry.line());
+              sender.add(entry.value().getBytes(UTF_8), entry.line());
             } else {
               inserts.add(entry.row());
             }

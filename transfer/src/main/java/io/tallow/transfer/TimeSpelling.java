@@ -138,21 +138,10 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
       }
       case "excel" -> new TimeSpelling(format, text -> spreadsheetDays(text, zone));
       default -> {
-        DateTimeFormatter pattern = pattern(format);
+        DateTimeFormatter pattern = TimePattern.of(format);
         yield new TimeSpelling(format, text -> patterned(text, pattern, zone));
       }
     };
-  }
-
-  private static DateTimeFormatter pattern(String format) {
-    try {
-      return DateTimeFormatter.ofPattern(format, Locale.ENGLISH);
-    } catch (IllegalArgumentException bad) {
-      throw new IllegalArgumentException(
-          "--time-format: %s is no pattern such as 'dd.MM.yy HH:mm' (%s)"
-              .formatted(TransferException.quote(format), bad.getMessage()),
-          bad);
-    }
   }
 
   private static @Nullable Moment written(String text, Order order, ZoneId zone) {
@@ -215,7 +204,7 @@ record TimeSpelling(String name, Function<String, @Nullable Moment> reader) {
     if (year.length() != 2 && year.length() != 4) {
       return null;
     }
-    int full = number(year) + (year.length() == 4 ? 0 : number(year) < 69 ? 2000 : 1900);
+    int full = year.length() == 4 ? number(year) : TimePattern.fullYear(number(year));
     return LocalDate.of(full, month(month), number(day));
   }
 

@@ -65,7 +65,7 @@ final class ZoneColumn {
     return IntStream.range(0, header.names().size())
         .filter(at -> !header.time().contains(at))
         .mapToObj(
-            at -> new ZoneColumn(at, header.names().get(at), tags.contains(at), options.missing))
+            at -> new ZoneColumn(at, header.names().get(at), tags.contains(at), options.missing()))
         .toList();
   }
 

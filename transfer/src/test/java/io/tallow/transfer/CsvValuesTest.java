@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A value is stored as the file means it, whatever the other rows and columns hold. */
 class CsvValuesTest {
@@ -36,6 +37,41 @@ class CsvValuesTest {
     assertThatThrownBy(() -> CsvText.lines(list)).hasMessageContaining("--decimal");
     assertThatThrownBy(() -> CsvText.lines("time;at;x\n2023-05-06;1.1;1.250\n", "--tags=at"))
         .hasMessageContaining("--decimal");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "time,x\n2023-05-06,\"49,987\"\n2023-05-07,50\n",
+        "time;x;latitude\n2023-05-06;49,987;52.52\n",
+        "time;x;wind\n2023-05-06;49.987;7,5\n"
+      })
+  void aMarkIsNotTakenForThousandsByTheOtherColumnsAlone(String file) {
+    assertThatThrownBy(() -> CsvText.lines(file)).hasMessageContaining("--decimal");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "time;x;y\n2023-05-06;1.817;2.000,5\n",
+        "time;x;y\n2023-05-06;1.817;7,5\n2023-05-07;950;7\n"
+      })
+  void thousandsAreReadWhereTheFileShowsThem(String file) throws IOException {
+    assertThat(CsvText.lines(file)).contains("x=1817,");
+  }
+
+  @Test
+  void aMissingMarkWithADecimalCommaIsNoList() {
+    String file = "time;x\n2023-05-06;0,0\n2023-05-07;-9999,0\n2023-05-08;1,5\n";
+    assertThatThrownBy(() -> CsvText.lines(file, "--missing=-9999,0"))
+        .hasMessageContaining("one number or two");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"dd.MM.yy, 13.01.98", "EEE 'yy' ddMMuu, Tue yy 130198"})
+  void aPatternPutsAShortYearInTheUsualCentury(String pattern, String day) throws IOException {
+    assertThat(CsvText.lines("time,x\n" + day + ",1\n", "--time-format=" + pattern))
+        .isEqualTo(CsvText.lines("time,x\n1998-01-13,1\n"));
   }
 
   @Test

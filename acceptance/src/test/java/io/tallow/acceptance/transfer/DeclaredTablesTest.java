@@ -133,7 +133,7 @@ class DeclaredTablesTest {
   @Test
   void numbersOfEveryTypeFollowTheFilesStyle() throws IOException {
     String table = create("meter INTEGER PRIMARY KEY, kwh NUMERIC(12, 3), wind FLOAT8");
-    load(csv("meter;kwh;wind\n1.001;1.817;-9999,0\n07;NaN;9,5\n"), table, "--missing=-9999");
+    load(csv("meter;kwh;wind\n1.001;1.817;-9.999,0\n07;NaN;9,5\n"), table, "--missing=-9999");
     assertThat(dump(table)).contains("[[7,null,9.5],[1001,1817.000,null]]");
   }
 

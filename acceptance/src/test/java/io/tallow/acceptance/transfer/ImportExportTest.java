@@ -1,5 +1,7 @@
 package io.tallow.acceptance.transfer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -416,6 +418,46 @@ class ImportExportTest {
     command.add("--skip-bad-rows");
     Programs.run(Programs.tallow(command));
     assertThat(client.execute("brief", "SELECT x FROM lenient").size()).isOne();
+  }
+
+  @Test
+  void aByteThatIsNoUtf8CostsOnlyItsLine() throws IOException {
+    Path file = file("mixed.lp", "mixed,farm=K\u00e4rnten x=1 1\n");
+    Files.write(file, "mixed s=\"21\u00b0C\" 2\n".getBytes(ISO_8859_1), StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> tallow("import", file)).hasMessageContainingAll("line 2:", "UTF-8");
+    assertThat(client.execute("d", "SELECT farm FROM mixed").text(0, 0)).isEqualTo("K\u00e4rnten");
+
+    Files.write(file, "doubled,farm=K\u00e4rnten x=1 1\n".getBytes(UTF_16));
+    assertThatThrownBy(() -> tallow("import", file)).hasMessageContaining("--encoding");
+    tallow("import", file, "--encoding=UTF-16");
+    assertThat(client.execute("d", "SELECT farm FROM doubled").text(0, 0))
+        .isEqualTo("K\u00e4rnten");
+  }
+
+  @Test
+  void anOptionOfAnotherFormatIsRefused() throws IOException {
+    Path lines = file("live.lp", "live x=1 1\n");
+    assertThatThrownBy(() -> tallow("import", lines, "--table=copy"))
+        .hasMessageContaining("line 1 is not for --table");
+    assertThatThrownBy(() -> tallow("import", lines, "--zone=UTC"))
+        .hasMessageContaining("not apply");
+    Path csv = file("live.csv", "time,x\n1700000000,1\n");
+    assertThatThrownBy(() -> tallow("import", csv, "--table=live", "--precision=ms"))
+        .hasMessageContaining("not apply");
+    assertThat(client.sql("d", "SELECT * FROM live").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aMistypedHeadingIsRefusedWithoutAutoCreate() throws IOException {
+    client.execute(null, "CREATE DATABASE settled WITH (auto_create = false)");
+    client.execute("settled", "CREATE TABLE t (time TIMESTAMPTZ PRIMARY KEY, power FLOAT8)");
+    Path file = file("typo.csv", "time,pwoer\n2026-01-05T10:00:00Z,817.6\n");
+    List<String> command =
+        List.of("import", file.toString(), "--db=settled", "--table=t", "--url=" + client.url());
+
+    assertThatThrownBy(() -> Programs.run(Programs.tallow(command)))
+        .hasMessageContainingAll("pwoer", "auto_create");
+    assertThat(client.execute("settled", "SELECT * FROM t").columnNames()).hasSize(2);
   }
 
   @Test

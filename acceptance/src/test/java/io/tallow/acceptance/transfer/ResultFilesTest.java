@@ -188,6 +188,14 @@ class ResultFilesTest {
   }
 
   @Test
+  void timesAsInt96AreInTheZoneThatIsGiven() throws IOException {
+    Path file = folder.resolve("int96.parquet");
+    python("write_int96", file.toString());
+    tallow("import", file, "--table=int96", "--zone=Europe/Berlin");
+    assertThat(fetch("csv", "SELECT time FROM int96").text()).endsWith("2024-07-01T10:00:00Z\n");
+  }
+
+  @Test
   void durationsDecimalsAndNullsKeepTheirValues() throws IOException {
     Path file = folder.resolve("stops.parquet");
     python("write_exact", file.toString());

@@ -44,4 +44,8 @@ def write_exact(path):
     }), path)
 
 
-{"read": read, "write": write, "write_exact": write_exact}[sys.argv[1]](*sys.argv[2:])
+def write_int96(path):
+    pq.write_table(pa.table({"time": pa.array([1_719_835_200], pa.timestamp("s")), "x": [1.0]}), path, flavor="spark")
+
+
+{"read": read, "write": write, "write_exact": write_exact, "write_int96": write_int96}[sys.argv[1]](*sys.argv[2:])

@@ -37,6 +37,10 @@ public final class LineEnds {
     return new Readings(body, text, true).endOfDoubt(start);
   }
 
+  public int skipByteOrderMark(int start) {
+    return text.skipByteOrderMark(start);
+  }
+
   private int skipSpaces(int start) {
     int first = start;
     while (body.bytes()[first] == ' ') {

@@ -79,7 +79,7 @@ public final class LineParser {
   }
 
   private void readOrRefuseLine() {
-    int start = skipSpaces(skipByteOrderMark(position));
+    int start = skipSpaces(text.skipByteOrderMark(position));
     if (bytes[start] == '#') {
       position = text.endOfComment(start) + 1;
     } else if (isEndOfLine(start)) {
@@ -374,13 +374,6 @@ public final class LineParser {
 
   private static BadLine badValue(String kind, Line line, int slot, String cause) {
     return new BadLine(kind + " '" + line.name(slot).text() + "': " + cause);
-  }
-
-  /**
-   * Files from Windows start with one, and may have been joined. It is no part of a table's name.
-   */
-  private int skipByteOrderMark(int start) {
-    return (Body.word(bytes, start) & 0xFF_FFFF) == 0xBF_BBEF ? start + 3 : start;
   }
 
   private int skipSpaces(int start) {

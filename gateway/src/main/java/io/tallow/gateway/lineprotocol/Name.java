@@ -7,11 +7,12 @@ public final class Name {
   private static final int HEAD_BYTES = 2 * Long.BYTES;
 
   /** Matches nothing. */
-  static final Name UNSEEN = new Name("", new byte[0], -1);
+  static final Name UNSEEN = new Name("", new byte[0], -1, false);
 
   private final String text;
   private final byte[] written;
   private final int number;
+  private final boolean isPredictable;
   private final int length;
   private final long firstWord;
   private final long firstMask;
@@ -19,15 +20,16 @@ public final class Name {
   private final long secondMask;
 
   /** {@code written} is the name with its escapes, and for a key with its equals sign. */
-  Name(String text, byte[] written, int number) {
+  Name(String text, byte[] written, int number, boolean isPredictable) {
+    this.isPredictable = isPredictable;
     this.number = number;
     this.text = text;
     this.written = written;
     this.length = written.length;
     byte[] head = Arrays.copyOf(written, HEAD_BYTES);
-    firstWord = length == 0 ? -1 : Body.word(head, 0);
+    firstWord = isPredictable ? Body.word(head, 0) : -1;
     secondWord = Body.word(head, Long.BYTES);
-    firstMask = maskOf(length);
+    firstMask = isPredictable ? maskOf(length) : 0;
     secondMask = maskOf(length - Long.BYTES);
   }
 
@@ -45,7 +47,7 @@ public final class Name {
   }
 
   Name withoutNumber() {
-    return number < 0 ? this : new Name(text, written, -1);
+    return number < 0 ? this : new Name(text, written, -1, isPredictable);
   }
 
   int writtenLength() {

@@ -14,6 +14,11 @@ final class Names {
   static final int MAX_NAME_BYTES = 255;
   static final int MAX_NAMES = 100_000;
 
+  /** As InfluxDB 1 reads them, and as its export writes them. */
+  private static final String ESCAPED_IN_NAMES = ", =\"";
+
+  private static final String ESCAPED_IN_TAGS = ", =";
+
   private final byte[] bytes;
   private final TextScanner text;
   private final Known tables = new Known();
@@ -39,7 +44,7 @@ final class Names {
     if (end == start) {
       throw new BadLine("the table name is missing");
     }
-    return intern(tables, start, end, end);
+    return intern(tables, start, end, end, ESCAPED_IN_NAMES);
   }
 
   /** Reads a key and its equals sign. {@code kind} is "tag" or "field". */
@@ -51,30 +56,43 @@ final class Names {
     if (bytes[end] != '=') {
       throw new BadLine(kind + " " + text.quote(start, end) + " has no value");
     }
-    return intern(keys, start, end, end + 1);
+    return intern(
+        keys, start, end, end + 1, kind.equals("tag") ? ESCAPED_IN_TAGS : ESCAPED_IN_NAMES);
   }
 
-  private Name intern(Known known, int start, int end, int writtenEnd) {
+  private Name intern(Known known, int start, int end, int writtenEnd, String escaped) {
     if (known.byNumber.size() > MAX_NAMES) {
       throw new BadLine("the request has more than " + MAX_NAMES + " different names");
     }
     if (end - start > 2 * MAX_NAME_BYTES) {
       throw tooLong(start, end);
     }
-    int number = known.numbers.intern(bytes, start, writtenEnd - start);
+    // Such bytes spell one name for a tag and another for a field, so they are never predicted.
+    boolean hasEscapedQuote = hasEscapedQuote(start, end);
+    int keyEnd = hasEscapedQuote && escaped.equals(ESCAPED_IN_TAGS) ? end : writtenEnd;
+    int number = known.numbers.intern(bytes, start, keyEnd - start);
     if (number == known.byNumber.size()) {
       known.byNumber.add(null);
     }
     Name name = known.byNumber.get(number);
     if (name == null) {
       byte[] written = Arrays.copyOfRange(bytes, start, writtenEnd);
-      name = new Name(decode(start, end, writtenEnd > end), written, number);
+      name = new Name(decode(start, end, escaped), written, number, !hasEscapedQuote);
       known.byNumber.set(number, name);
     }
     return name;
   }
 
-  private String decode(int start, int end, boolean isKey) {
+  private boolean hasEscapedQuote(int start, int end) {
+    for (int at = start + 1; at < end; at++) {
+      if (bytes[at] == '"' && bytes[at - 1] == '\\') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private String decode(int start, int end, String escaped) {
     for (int i = start; i < end; i++) {
       if ((bytes[i] >= 0 && bytes[i] < ' ') || bytes[i] == 0x7f) {
         throw new BadLine("the name " + text.quote(start, end) + " has a control character");
@@ -82,7 +100,7 @@ final class Names {
     }
     text.requireUtf8(start, end);
     byte[] plain = new byte[end - start];
-    int length = text.unescape(start, end, isKey ? ", =" : ", ", plain, 0);
+    int length = text.unescape(start, end, escaped, plain, 0);
     if (length > MAX_NAME_BYTES) {
       throw tooLong(start, end);
     }

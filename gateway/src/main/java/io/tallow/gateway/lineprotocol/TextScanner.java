@@ -183,6 +183,13 @@ final class TextScanner {
     return position;
   }
 
+  /**
+   * Files from Windows start with one, and may have been joined. It is no part of a table's name.
+   */
+  int skipByteOrderMark(int start) {
+    return (Body.word(bytes, start) & 0xFF_FFFF) == 0xBF_BBEF ? start + 3 : start;
+  }
+
   int endOfComment(int start) {
     return buffer.indexOf(start, length + 1, (byte) '\n');
   }

@@ -121,7 +121,8 @@ final class SystemTables {
           new Field<>("regions", BIGINT, TableSize::regions),
           new Field<>("bytes", BIGINT, TableSize::bytes),
           new Field<>("unflushed_bytes", BIGINT, TableSize::unflushedBytes),
-          new Field<>("series", BIGINT, TableSize::series));
+          new Field<>("series", BIGINT, TableSize::series),
+          new Field<>("auto_create", BOOLEAN, TableSize::autoCreate));
 
   private static final List<Field<RollupState>> ROLLUPS =
       List.of(

@@ -32,7 +32,8 @@ final class TableSizes {
       int regions,
       @Nullable Long bytes,
       @Nullable Long unflushedBytes,
-      @Nullable Long series) {}
+      @Nullable Long series,
+      boolean autoCreate) {}
 
   private record Owned(long regionId, long epoch) {}
 
@@ -109,7 +110,8 @@ final class TableSizes {
                 table.routes().size(),
                 sum(table, size -> size.storedBytes() + size.unflushedBytes()),
                 sum(table, Size::unflushedBytes),
-                sum(table, Size::series)))
+                sum(table, Size::series),
+                database.database().options().autoCreate()))
         .sorted(Comparator.comparing(TableSize::table))
         .toList();
   }

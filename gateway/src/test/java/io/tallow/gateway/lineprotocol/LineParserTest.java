@@ -250,6 +250,15 @@ class LineParserTest {
   }
 
   @Test
+  void namesLoseTheBackslashesThatInfluxDbsExportAdds() {
+    assertThat(Parsed.of("a\\\"\\= p\\\"=1 1\na\\\"\\=,p\\\"=x p\\\"=2 2\na\"= p\"=3 3").points())
+        .containsExactly(
+            new Point("a\"=", Map.of(), Map.of("p\"", 1.0), 1),
+            new Point("a\"=", Map.of("p\\\"", "x"), Map.of("p\"", 2.0), 2),
+            new Point("a\"=", Map.of(), Map.of("p\"", 3.0), 3));
+  }
+
+  @Test
   void aByteOrderMarkIsNoPartOfATablesName() {
     Parsed parsed = Parsed.of("\uFEFFm v=1 1\n\uFEFF# joined\n\uFEFFm v=2 2\n\uFEFF");
 

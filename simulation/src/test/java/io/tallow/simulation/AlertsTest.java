@@ -373,6 +373,20 @@ class AlertsTest extends AlertStage {
     assertThat(resolved).isEmpty();
   }
 
+  @Test
+  void linesThatAGatewayWithASlowClockDatesRaiseAlarms() {
+    fire();
+    Machine slow = gateways().getLast();
+    slow.shiftWallClock(Duration.ofMinutes(-10));
+    pass(2);
+    var collector = new TextClient(stage.world, stage.cluster, slow);
+    assertThat(stage.await(collector.write(DATABASE, "t,farm=b oil=95i")).status()).isEqualTo(204);
+    pass(2);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a", "b");
+    assertThat(collector.decide(DATABASE, "SELECT farm FROM t WHERE time <= now()").rows().rows())
+        .hasSize(2);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"-PT0.2S", "-PT3H", "PT3H", "PT30H"})
   void alertmanagersClockDoesNotMatter(Duration skew) {

@@ -76,7 +76,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     this.database = database;
     this.rows = rows;
     this.encoder = encoder;
-    nowNanos = loop.wallNanos();
+    nowNanos = router.presentNanos();
     expiryNanos = router.expiryNanos();
   }
 
@@ -304,7 +304,9 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     super.release();
     job.answered();
     releasePlan();
-    writer.counts().count(router.mirror().current(), database, outcome);
+    if (rows.isMetered()) {
+      writer.counts().count(router.mirror().current(), database, outcome);
+    }
     if (pass != null && (outcome == null || stored.isEmpty())) {
       pass.leave();
     } else if (pass != null) {

@@ -12,7 +12,7 @@ public interface RowSource {
     return true;
   }
 
-  /** False if the database's quotas neither count nor refuse the rows. */
+  /** False if the rows count neither as traffic nor against the database's quotas. */
   default boolean isMetered() {
     return true;
   }

@@ -382,7 +382,7 @@ final class ClusterBackend implements Backend {
 
   @Override
   public long wallNanos() {
-    return principal.isOfAlerts() ? router.checkedWallNanos() : router.loop().wallNanos();
+    return principal.isOfAlerts() ? router.checkedWallNanos() : router.presentNanos();
   }
 
   @Override

@@ -78,7 +78,9 @@ public final class Latencies {
 
   void ended(RunningStatement statement) {
     count(statement.kind(), statement.workedNanos());
-    if (!statement.isMonitoring()) {
+    boolean keepsHistory =
+        statement.origin().principal().isOfAlerts() && statement.kind() != Kind.QUERY;
+    if (!statement.isMonitoring() && !keepsHistory) {
       tally(statement.origin().database(), statement.kind())
           .count(statement.workedNanos(), !statement.hasSucceeded());
     }

@@ -228,6 +228,14 @@ public final class Router {
         : agreed;
   }
 
+  /**
+   * The time for clients: this host's clock, unless most hosts' clocks are well past it. Rows that
+   * a slow clock has dated would miss the windows of alerts, and of queries at other gateways.
+   */
+  public long presentNanos() {
+    return Math.max(loop.wallNanos(), checkedWallNanos());
+  }
+
   public boolean isOnOneHost() {
     return clock.isOnOneHost();
   }

@@ -47,6 +47,26 @@ class HeldAlarmsTest extends AlertStage {
     assertThat(manager.firing("hot")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT farm FROM assets EXCEPT SELECT farm FROM t WHERE %s",
+        "SELECT a.farm FROM assets a LEFT JOIN t ON t.farm = a.farm AND %s WHERE oil IS NULL",
+        "SELECT farm FROM assets a WHERE NOT EXISTS (SELECT 1 FROM t WHERE farm = a.farm AND %s)"
+      })
+  void aSilentTurbinesAlarmEndsWithItsFirstRow(String query) {
+    run(
+        "CREATE TABLE assets (farm TEXT PRIMARY KEY)",
+        "INSERT INTO assets VALUES ('a')",
+        "CREATE ALERT hot EVERY '1 second' AS "
+            + query.formatted("time BETWEEN now() - INTERVAL '15 seconds' AND now()"));
+    pass(3);
+    assertThat(manager.firing("hot")).hasSize(1);
+    oil("a", 10);
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
   @Test
   void aSecondLookLeavesTheWindowOfLaterRunsAsItIs() {
     String query = HOT.replace(WINDOW, "time BETWEEN now() - INTERVAL '15 seconds' AND now()");

@@ -6,7 +6,6 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Argument;
-import io.tallow.sql.api.Session;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
@@ -61,9 +60,7 @@ public final class Conditions {
             Expressions.conjuncts(clause.binder("WHERE").bind(part, ValueType.BOOLEAN, place)));
       }
     }
-    // A query that looks back has no template, and a look at the session would spoil one.
-    Session.Clock clock = kept == null ? clause.scope().context().session().clock() : null;
-    return clock == null ? all : LaterRows.admit(all, clock);
+    return LaterRows.admit(all, clause.scope().context());
   }
 
   private Expression marked(Clause clause, Syntax part, String place) {

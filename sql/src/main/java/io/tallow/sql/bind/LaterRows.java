@@ -18,9 +18,13 @@ final class LaterRows {
 
   private LaterRows() {}
 
-  /** Moves the ends of a WHERE's windows on with the clock. */
-  static List<Expression> admit(List<Expression> conditions, Session.Clock clock) {
-    return conditions.stream().map(condition -> admit(condition, clock)).toList();
+  /** Moves the ends of the windows in a WHERE or an ON along with the clock. */
+  static List<Expression> admit(List<Expression> conditions, Context context) {
+    // A query that looks back has no template, and a look at the session would spoil one.
+    Session.Clock clock = context.conditions() == null ? context.session().clock() : null;
+    return clock == null
+        ? conditions
+        : conditions.stream().map(condition -> admit(condition, clock)).toList();
   }
 
   private static Expression admit(Expression condition, Session.Clock clock) {

@@ -68,6 +68,60 @@ class ConsoleTest extends ConsoleOnCluster {
     root.execute(null, "DROP DATABASE watched");
   }
 
+  @Test
+  void saysWhichAlertsWatchNothingAndShowsKeysOnAPhone() throws IOException {
+    root.execute(null, "CREATE DATABASE quiet");
+    root.store("quiet", "t,farm=marge,turbine=t01 oil=90\nother oil=1");
+    root.execute("quiet", "CREATE VIEW v AS SELECT farm, turbine, oil FROM t");
+    root.execute("quiet", "CREATE ALERT overheated EVERY '1 second' AS SELECT * FROM v");
+    root.execute("quiet", "CREATE ALERT resting EVERY '1 second' AS SELECT oil AS t FROM other");
+    root.execute("quiet", "ALTER ALERT resting PAUSE");
+    signIn(cluster.createToken("quiet-admin", "quiet", "admin"));
+    page.open("Alerts");
+    page.awaitText("#alerts", "paused");
+    page.awaitText("#alerts", "farm=marge");
+    assertThat(page.text("#alerts-view")).doesNotContain("Recovery");
+    page.setWidth(375);
+    try {
+      page.screenshot("alerts-on-a-phone");
+      assertThat(
+              page.script(
+                  """
+                  const key = [...document.querySelectorAll("#alerts td")].find((cell) => cell.textContent.includes("farm="));
+                  return key.getBoundingClientRect().right <= document.documentElement.clientWidth;\
+                  """))
+          .isEqualTo(true);
+    } finally {
+      page.setWidth(0);
+    }
+
+    page.open("SQL");
+    page.run("DROP TABLE t CASCADE");
+    page.awaitText("#outcome", "now fail: overheated.");
+    root.execute(null, "DROP DATABASE quiet");
+  }
+
+  @Test
+  void theHistoryOfAlarmsIsNoTraffic() throws IOException {
+    root.execute(null, "CREATE DATABASE idle");
+    TallowClient tenant = cluster.client(cluster.createToken("idler", "idle", "admin"));
+    tenant.execute("idle", "CREATE ALERT always EVERY '1 hour' AS SELECT 1 AS n");
+    page.await(
+        "the history",
+        () ->
+            tenant.sql("idle", "SELECT state FROM tallow_alert_history").text().contains("firing"));
+    // The listing shows a period once it is over.
+    String shown = tenant.execute("idle", "SELECT now()::text").text(0, 0);
+    String later = "SELECT 1 FROM system.traffic WHERE time > '" + shown + "'";
+    page.await("the next period", () -> tenant.execute("idle", later).size() > 0);
+    assertThat(
+            tenant
+                .execute("idle", "SELECT 1 FROM system.traffic WHERE samples_per_second > 0")
+                .size())
+        .isZero();
+    root.execute(null, "DROP DATABASE idle");
+  }
+
   @BeforeAll
   void startAndFill(@TempDir Path folder) throws Exception {
     start(new ClusterShape(1, 1, 1, 1, 1), folder);

@@ -39,7 +39,7 @@ public final class HttpAlertmanager implements Alertmanager {
         || base.getQuery() != null
         || base.getFragment() != null) {
       throw new IllegalArgumentException(
-          "--alertmanager takes a URL such as http://HOST:9093, without a user or a query");
+          "--alertmanager takes a URL such as http://HOST:9093, without a user, a query or an underscore in the host's name");
     }
     this.base = base;
   }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,18 +65,25 @@ public final class SchemaChanges {
     return backend
         .refreshCatalog()
         .thenApply(_ -> changes.bind(definition))
-        .thenCompose(exact ->
-            apply(session, definition, exact, idempotencyKey)
-                .thenApply(_ -> Result.done(command(definition), changes.noticeAfter(exact))))
+        .thenCompose(exact -> {
+          Supplier<@Nullable String> notice = changes.noticeAfter(exact);
+          return apply(session, definition, exact, idempotencyKey)
+              .thenApply(_ -> Result.done(command(definition), notice.get()));
+        })
         .exceptionallyCompose(failure ->
             CompletableFuture.failedFuture(
                 destroys(definition) ? withAdviceOnCase(failure) : failure));
   }
 
-  private @Nullable String noticeAfter(SchemaChange change) {
-    return change instanceof SchemaChange.AlterDatabase alter && alter.changes().ttlNanos() != null
-        ? UnchangedTtls.notice(backend, alter.database())
-        : null;
+  /** Call it before the change, and its result after. */
+  private Supplier<@Nullable String> noticeAfter(SchemaChange change) {
+    return switch (change) {
+      case SchemaChange.AlterDatabase alter when alter.changes().ttlNanos() != null ->
+          () -> UnchangedTtls.notice(backend, alter.database());
+      case SchemaChange.DropTable drop -> new AlertReaders(backend, drop.database())::notice;
+      case SchemaChange.DropView drop -> new AlertReaders(backend, drop.database())::notice;
+      default -> () -> null;
+    };
   }
 
   private static CompletableFuture<?> apply(

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,10 +54,21 @@ public final class ViewText {
                     : "public." + Keywords.quote(source.table()));
   }
 
+  /** The tables and views that a query from {@link #withExactNames} reads. */
+  public static Stream<String> tablesIn(String query) {
+    return parsed(Lexer.tokens(query), query).storedTables().stream()
+        .map(mention -> mention.name().name().text());
+  }
+
+  private static QueryParser parsed(List<Token> tokens, String query) {
+    QueryParser parser = new QueryParser(new Tokens(tokens, query, query.length()));
+    var _ = parser.query();
+    return parser;
+  }
+
   /** {@code standIns} gives what takes a table's place, or null to leave its name. */
   private String rewrite(View view, BiFunction<TableName, View.Source, @Nullable String> standIns) {
-    QueryParser parser = new QueryParser(new Tokens(tokens, view.query(), view.query().length()));
-    var _ = parser.query();
+    QueryParser parser = parsed(tokens, view.query());
     StringBuilder text = new StringBuilder(view.query());
     for (QueryParser.Mention mention : parser.storedTables().reversed()) {
       View.Source source = view.source(mention.name().spelling());

@@ -2,6 +2,8 @@
 
 Nothing ran by itself, so nothing raised an alarm when a turbine overheated. The hard part is not the timer. It is that no fault may resolve or hide an alarm, also while the coordinators are away.
 
+[When an alarm ends](when-an-alarm-ends.md) has since replaced the line of four, the 30 s after a fault, and taking up alarms from the history.
+
 ## Who runs an alert
 
 | Option | Outcome |

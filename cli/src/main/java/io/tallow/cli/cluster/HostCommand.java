@@ -152,7 +152,7 @@ public final class HostCommand implements Callable<Integer> {
 
   Layout plan(Optional<Layout> current) throws IOException {
     List<Address> coordinators = network.coordinators();
-    List<Member> existing = current.map(Layout::nodes).orElse(List.of());
+    List<Member> existing = withoutMoved(current.map(Layout::nodes).orElse(List.of()));
     var planner = new Planner(existing, network.port());
     if (planner.count(NodeKind.COORDINATOR) == 0) {
       for (int position = 0; position < coordinators.size(); position++) {
@@ -187,6 +187,19 @@ public final class HostCommand implements Callable<Integer> {
     long memory = Objects.requireNonNullElse(memoryMegabytes, JvmSizing.machineMegabytes() * 3 / 4);
     return new Layout(
         nodes, network.address(), network.listen(), coordinators, memory, shared.arguments());
+  }
+
+  /** A coordinator that the list puts elsewhere would refuse to start here, again and again. */
+  private List<Member> withoutMoved(List<Member> nodes) throws IOException {
+    Predicate<Member> hasMoved =
+        node ->
+            node.kind() == NodeKind.COORDINATOR
+                && !network.coordinators().contains(new Address(network.address(), node.port()));
+    List<Member> moved = nodes.stream().filter(hasMoved).toList();
+    moved.forEach(node ->
+        LOG.warn("{} no longer runs here, since --coordinators lacks its address", node.name()));
+    ClusterFolder.stop(moved);
+    return nodes.stream().filter(hasMoved.negate()).toList();
   }
 
   private void grow(Planner planner, NodeKind kind, @Nullable Integer given, int standard) {

@@ -29,6 +29,21 @@ class HostLabelTest {
     assertThat(arguments.contains(ServerCommand.ONE_MACHINE)).isEqualTo(isTold);
   }
 
+  @ParameterizedTest
+  @CsvSource({"127.0.0.1, 2", "db4, 1"})
+  void aHostLetsGoOfACoordinatorThatHasMoved(String listed, int kept) throws IOException {
+    var planner = new Planner(List.of(), 4000);
+    planner.add("db3-disk-1", NodeKind.DISK, "db3", 4000);
+    planner.add("coordinator-1", NodeKind.COORDINATOR, "db3", 4100);
+    var stored = new Layout(planner.nodes(), "127.0.0.1", "127.0.0.1", List.of(), 2048, List.of());
+    var command = new HostCommand();
+    new CommandLine(command)
+        .parseArgs("--dir=unused", "--coordinators=" + listed + ":4100", "--host=db3");
+
+    assertThat(command.plan(Optional.of(stored)).nodes())
+        .isEqualTo(planner.nodes().subList(0, kept));
+  }
+
   @Test
   void allOfAMachinesNodesTakeItsNewLabelAndKeepTheirNames() throws IOException {
     var planner = new Planner(List.of(), 4000);

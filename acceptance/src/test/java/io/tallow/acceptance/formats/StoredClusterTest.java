@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Today's code must open what earlier code stored. If this fails, a stored format has changed. */
 class StoredClusterTest {
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2", "3", "4", "5", "5.1"})
+  @ValueSource(strings = {"1", "2", "3", "4", "5", "5.1", "6"})
   void opensAClusterWhole(String format, @TempDir Path folder) throws IOException {
     Path backups = folder.resolve("backups");
     StoredCluster.unpack("cluster-format-" + format + ".zip", folder, backups);
@@ -38,7 +38,7 @@ class StoredClusterTest {
       client.store(DATABASE, "meters,site=b total=1u");
       assertThat(client.post("/admin/compact?db=" + DATABASE, new byte[0]).status()).isEqualTo(200);
       assertHoldsEveryRow(client);
-      if (format.startsWith("5")) {
+      if (Double.parseDouble(format) >= 5) {
         StoredCorrections.assertHeld(client, backups);
       }
       if (!format.equals("1")) {

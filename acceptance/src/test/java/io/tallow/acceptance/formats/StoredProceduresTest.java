@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Today's code must finish what each release began, and read its tokens and backups. */
 class StoredProceduresTest {
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2", "3", "4", "5", "5.1"})
+  @ValueSource(strings = {"1", "2", "3", "4", "5", "5.1", "6"})
   void finishesEveryKindOfProcedure(String format, @TempDir Path folder) throws IOException {
     StoredCluster.unpack("procedures-format-" + format + ".zip", folder, Path.of(BACKUPS));
     try (LocalCluster cluster = LocalCluster.start(StoredProcedures.SHAPE, folder, 0)) {

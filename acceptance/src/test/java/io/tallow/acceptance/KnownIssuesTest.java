@@ -22,8 +22,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs the scripts that show open bugs on real processes. Each exits with 1 while its bug shows,
- * with 0 if it does not, and with 2 if it could not run. Whoever fixes a bug replaces its script by
- * an ordinary test.
+ * with 0 if it does not, and with 2 if it lacks a program or a right. Whoever fixes a bug replaces
+ * its script by an ordinary test.
  */
 @Tag("known")
 @Execution(ExecutionMode.CONCURRENT)
@@ -50,7 +50,8 @@ class KnownIssuesTest {
     String printed = new String(Files.readAllBytes(output), UTF_8);
     System.out.println(script + " exited with " + status + ":\n" + printed);
 
-    assumeTrue(status <= 1 && !printed.contains("Traceback"), "it could not run here");
+    assertThat(printed).as("it crashed").doesNotContain("Traceback");
+    assumeFalse(status == 2, "this machine lacks something that it needs");
     boolean isRace = Files.readAllLines(SCRIPTS.resolve("races.txt")).contains(script);
     assumeFalse(status == 0 && isRace, "this run missed the race");
     // @ExpectedToFail does the same, but ignores parameterized tests.

@@ -46,6 +46,7 @@ final class IdealConsensus {
   private boolean respectsCuts;
   private int majority = 2;
   private long term;
+  private long era;
   private int leaderlessTicks;
 
   IdealConsensus(World world, Invariant.Violations violations) {
@@ -90,6 +91,7 @@ final class IdealConsensus {
   IdealConsensus fork(List<String> members) {
     var fork = new IdealConsensus(world, violations);
     fork.entries.addAll(entries);
+    fork.era = era;
     var all = new Snapshot(entries.size(), mirror.snapshot().get());
     members.forEach(member -> fork.savedSnapshots.put(member, all));
     return fork;
@@ -110,6 +112,11 @@ final class IdealConsensus {
       expectedSnapshots.clear();
       mirror.restore(state);
     };
+  }
+
+  /** As the coordinators do when they start with the file {@code accept-loss}. */
+  void beginEra() {
+    era++;
   }
 
   void delayCommits(Duration delay) {
@@ -204,6 +211,11 @@ final class IdealConsensus {
       this.name = name;
       this.machine = machine;
       this.loop = loop;
+    }
+
+    @Override
+    public long era() {
+      return era;
     }
 
     boolean isAwake() {

@@ -185,6 +185,19 @@ final class LoneHostTimeTest extends LoneHost {
   }
 
   @Test
+  void anAcceptedLossBelievesNoClockThatWasInDoubt() throws IOException {
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    restartAhead(YEAR);
+    run(days(1, 1));
+    awaitUpkeep();
+    long rows = count("t");
+    stage.acceptLoss(stage.cluster.machines(Role.COORDINATOR), loseLaterEntries);
+    awaitUpkeep();
+    assertThat(count("t")).isEqualTo(rows);
+    assertThat(clock().remark()).isNotNull();
+  }
+
+  @Test
   void anUpgradeStartsFromTheNewestRow() {
     run("INSERT INTO t VALUES (now() - INTERVAL '30 days' + INTERVAL '5 s', 'a', 0)");
     awaitUpkeep();

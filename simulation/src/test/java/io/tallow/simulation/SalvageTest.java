@@ -8,6 +8,8 @@ import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -74,6 +76,89 @@ final class SalvageTest {
     stage.world.runFor(Duration.ofSeconds(40));
     write("t v=3i 3");
     assertThat(sql("SELECT v FROM t WHERE v = 3")).isEqualTo("[[3]]");
+  }
+
+  /** They look stopped, but acknowledge writes that the new history would not have. */
+  @Test
+  void noLossIsAcceptedWhileAQuorumOfDisksIsSilent() throws IOException {
+    acceptTheLoss();
+    List.of("disk-3", "disk-4").forEach(disk -> stage.world.machine(disk).kill());
+    stage.world.runFor(Duration.ofSeconds(45));
+    assertThat(stage.cluster.refusals).singleElement().asString().contains("disk-3, disk-4");
+    assertThat(stage.state().index()).as("nothing is skipped").isLessThan(1_000_000);
+
+    nameAsGone("disk-3\ndisk-4\n");
+    assertThat(sql("SELECT v FROM t")).isEqualTo("[[1]]");
+    write("t v=2i 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void noFailoverWaitsForDisksThatWereRemovedSince(int count) throws IOException {
+    List<Machine> removed = stage.cluster.machines(Role.DISK).subList(0, count);
+    // Three hosts' segments have a quorum of two, so a seal would need every replica.
+    stage.run(new Operation.Drain("disk-4"));
+    write("t v=2i 2");
+    Runnable loseTheRemoval = stage.consensus.rollBackLater();
+    for (int host = 5; host <= 7; host++) {
+      stage.cluster.addDisk("disk-" + host, "host-" + host);
+    }
+    stage.world.runFor(Duration.ofSeconds(1));
+    for (Machine disk : removed) {
+      assertThat(stage.run(new Operation.Drain(disk.address().host())).failure()).isNull();
+    }
+    removed.forEach(stage.cluster::destroy);
+
+    stage.acceptLoss(coordinator, loseTheRemoval);
+    stage.world.runFor(Duration.ofSeconds(45));
+    assertThat(stage.cluster.refusals).hasSize(count == 1 ? 0 : 1);
+    if (count > 1) {
+      nameAsGone("disk-1, disk-2, disk-3, disk-4");
+    }
+
+    assertThat(sql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
+    write("t v=3i 3");
+  }
+
+  private void nameAsGone(String disks) throws IOException {
+    coordinator.kill();
+    try (var file = coordinator.volume().create(Consensus.ACCEPT_LOSS)) {
+      file.write(0, ByteBuffer.wrap(disks.getBytes(StandardCharsets.UTF_8)));
+    }
+    stage.cluster.bootIfDown(coordinator);
+    stage.world.runFor(Duration.ofSeconds(20));
+  }
+
+  @Test
+  void aTableThatWasPurgedBeforeItsFirstFlushIsRefused() throws IOException {
+    write("purged v=1i 1");
+    Runnable loseThePurge = stage.consensus.rollBackLater();
+    stage.world.runFor(Duration.ofSeconds(5));
+    sql("DROP TABLE purged PURGE");
+    stage.world.runFor(Duration.ofSeconds(60));
+
+    stage.acceptLoss(coordinator, loseThePurge);
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    assertThat(errorOf("SELECT count(*) FROM purged")).contains("could not prove");
+    assertThat(sql("SELECT v FROM t")).isEqualTo("[[1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE t", "TRUNCATE t"})
+  void rowsWhoseUndropWasLostStayUntilTheyArePurged(String drop) throws IOException {
+    sql("ALTER DATABASE south SET (undrop_window = '5 seconds')");
+    sql(drop);
+    Runnable loseTheUndrop = stage.consensus.rollBackLater();
+    sql("UNDROP TABLE t");
+    write("t v=2i 2");
+    stage.world.runFor(Duration.ofSeconds(20));
+
+    stage.acceptLoss(coordinator, loseTheUndrop);
+    stage.world.runFor(Duration.ofSeconds(90));
+
+    sql("UNDROP TABLE t");
+    assertThat(sql("SELECT v FROM t ORDER BY v")).isEqualTo("[[1], [2]]");
   }
 
   /** An operator who has left a disk node running is told so, and restarts it. */

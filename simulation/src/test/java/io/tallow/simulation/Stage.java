@@ -290,6 +290,7 @@ final class Stage {
     // The catalog goes back, which the usual checks would report.
     consensus.afterEachCommit(() -> {});
     loseLaterEntries.run();
+    consensus.beginEra();
     for (Machine coordinator : coordinators) {
       coordinator.volume().create(Consensus.ACCEPT_LOSS).close();
       cluster.bootIfDown(coordinator);

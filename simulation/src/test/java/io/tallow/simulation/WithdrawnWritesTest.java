@@ -90,6 +90,7 @@ final class WithdrawnWritesTest {
     // The catalog goes back, which the usual checks would report.
     stage.consensus.afterEachCommit(() -> {});
     loseLaterEntries.run();
+    stage.consensus.beginEra();
     older.create(Consensus.ACCEPT_LOSS).close();
     older.syncFolder("");
     coordinator.replaceVolume(older);

@@ -241,7 +241,12 @@ public sealed interface DiskRequest<R> extends Request<R> {
       @Since(value = 6, hint = true) boolean isFenced,
       List<HeldLog> logs,
       List<Listing> folders,
-      @Since(value = 5, hint = true) @Nullable List<Withdrawal> withdrawals) {}
+      @Since(value = 5, hint = true) @Nullable List<Withdrawal> withdrawals,
+      @Since(value = 7, hint = true) @Nullable Roster roster) {}
+
+  /** The regions that were placed on a disk node once the catalog had reached an index. */
+  @Since(value = 7, hint = true)
+  record Roster(long index, List<Long> regionIds) {}
 
   /** Makes the node remember, for its {@link Stock}, that a coordinator withdrew entries. */
   @Since(5)

@@ -49,7 +49,9 @@ public record Probe(
     long nanos = wallNanos;
     if (kept != null && time != null) {
       time = time.after(ageNanos);
-      kept = new Retention(kept.deletableNanos(), kept.isOnOneHost(), kept.holds(), time);
+      kept =
+          new Retention(
+              kept.deletableNanos(), kept.isOnOneHost(), kept.holds(), time, kept.isTimeLost());
       nanos = wallNanos == UNKNOWN_TIME ? UNKNOWN_TIME : time.nanos();
     }
     return new Probe(leader, hold, member.lease(), index, nanos, advice, version, kept, deputy);
@@ -63,12 +65,14 @@ public record Probe(
    * @param isOnOneHost whether no second host's clock stands behind {@code wallNanos}
    * @param time all that the leader knows of {@code wallNanos}, or null from a leader of 0.5.1.
    *     While that is unknown, this may give a time that has surely come.
+   * @param isTimeLost a loss has been accepted, and the time starts from what flushes recorded
    */
   public record Retention(
       long deletableNanos,
       boolean isOnOneHost,
       List<Hold> holds,
-      @Since(value = 6, hint = true) @Nullable ClusterTime time) {}
+      @Since(value = 6, hint = true) @Nullable ClusterTime time,
+      @Since(value = 7, hint = true) boolean isTimeLost) {}
 
   /** A backup of this database needs the rows that were live at this time. */
   public record Hold(long databaseId, long sinceNanos) {}

@@ -172,6 +172,27 @@ public sealed interface RaftRequest<R> extends Request<R> {
     }
   }
 
+  /** Asks which era a member is in (S15). It answers before it has read its log. */
+  @Since(7)
+  record AskEra() implements RaftRequest<EraStanding> {}
+
+  /**
+   * A member's era, which is 0 until a loss has been accepted.
+   *
+   * @param isFounding it began or joined that era in an acceptance whose salvage is still due
+   * @param offeredIndex the last entry of its log, while it waits to begin a new era
+   */
+  @Since(7)
+  record EraStanding(long era, boolean isFounding, @Nullable Long offeredIndex) {}
+
+  /** A question from a member in an era other than 0. Earlier releases cannot answer it. */
+  @Since(7)
+  record AskStandingInEra(long era, AskStanding question) implements RaftRequest<Standing> {}
+
+  /** The same for a delivery. */
+  @Since(7)
+  record DeliverInEra(long era, Deliver delivery) implements RaftRequest<Delivered> {}
+
   /** The operator's order to stop waiting for absent members, at the risk of losing entries. */
   record ForceStart() implements RaftRequest<Done> {}
 }

@@ -12,8 +12,19 @@ import java.util.function.Supplier;
  * <p>Every method is called on the node's loop and must not block. Every future completes there.
  */
 public interface Consensus extends AutoCloseable {
-  /** With this file in its folder, a lone coordinator goes on although it has lost changes. */
+  /** With this file in their folders, coordinators go on although they have lost changes. */
   String ACCEPT_LOSS = "accept-loss";
+
+  /** Beside that file, it says that the acceptance has begun its era. Both go after the salvage. */
+  String ERA_BEGUN = "era-begun";
+
+  /**
+   * Returns the random number that the last accepted loss gave this log, or 0. Members of different
+   * eras never talk (S15). It is known before the replica hears anything.
+   */
+  default long era() {
+    return 0;
+  }
 
   /** Begins to deliver the latest snapshot, later entries and leadership changes to the replica. */
   void start(Replica replica);

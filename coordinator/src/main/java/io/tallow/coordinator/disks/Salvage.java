@@ -17,8 +17,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.draft.LostColumns;
 import io.tallow.wire.Address;
-import io.tallow.wire.DiskRequest.HeldEntries;
-import io.tallow.wire.DiskRequest.HeldLog;
+import io.tallow.wire.DiskRequest.Roster;
 import io.tallow.wire.DiskRequest.Stock;
 import io.tallow.wire.DiskRequest.TakeStock;
 import io.tallow.wire.Done;
@@ -33,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,6 +57,13 @@ public final class Salvage {
   private final HedgedReads reads;
   private final ClusterState state;
   private final Map<String, Stock> stocks = new HashMap<>();
+  private final HeldLogs logs;
+  private final Set<Long> rostered = new HashSet<>();
+  private final List<NodeIdentity> silent = new ArrayList<>();
+
+  /** By lease, the ends of the open segments that no failover could seal. */
+  private final Map<Long, Long> ends = new TreeMap<>();
+
   private final Map<Long, HeldFolder> folders = new TreeMap<>();
   private final Map<Long, TableSchema> knownTables = new HashMap<>();
   private final Set<String> gaps = new TreeSet<>();
@@ -69,6 +76,7 @@ public final class Salvage {
     this.network = environment.network();
     this.reads = new HedgedReads(environment.loop(), network);
     this.state = state;
+    logs = new HeldLogs(state, stocks);
     mayLackNotes =
         state.nodes(Role.STORAGE).stream()
             .map(node -> state.findBuild(node.name()))
@@ -76,7 +84,7 @@ public final class Salvage {
   }
 
   /**
-   * Gives what could not be asked or read. No manifest may be committed meanwhile.
+   * Gives what has yet to register or could not be read. No manifest may be committed meanwhile.
    *
    * @param running disk nodes that have called, and may have yet to register
    */
@@ -88,6 +96,11 @@ public final class Salvage {
                 .toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> findManifests())
         .thenApply(_ -> gaps);
+  }
+
+  /** The disk nodes that have not answered. */
+  public List<NodeIdentity> silent() {
+    return silent.stream().sorted(Comparator.comparing(NodeIdentity::name)).toList();
   }
 
   /** The disk nodes that may still be acknowledging writes under lost orders. */
@@ -105,9 +118,12 @@ public final class Salvage {
     List<Change> changes = new ArrayList<>();
     Map<Long, Long> firstEntries = new HashMap<>();
     for (Lease lease : state.leases().all()) {
-      long first = firstReadable(lease);
+      long first = logs.firstReadable(lease);
       firstEntries.put(lease.id(), first);
-      changes.addAll(Withdrawals.repeat(lease, stocks));
+      List<Segment> segments = Withdrawals.repeat(lease.id(), located(lease), stocks);
+      if (!segments.equals(lease.segments())) {
+        changes.add(new Change.SegmentsSet(lease.id(), segments));
+      }
       if (first > lease.flushedBefore()) {
         changes.add(new Change.LogFlushed(lease.id(), first));
       }
@@ -128,7 +144,8 @@ public final class Salvage {
       if (!split.isEmpty()) {
         changes.addAll(split);
       } else if (manifest == null
-          ? !hasWholeLog(region, firstEntries) && mayHaveBeenSplit(region, splits)
+          ? !hasWholeLog(region, firstEntries)
+              && (mayHaveBeenSplit(region, splits) || mayBePurged(region))
           : folder.copiesOf(manifest) == 0) {
         changes.add(refusalOf(region.id()));
         if (!region.hidden()) {
@@ -147,6 +164,28 @@ public final class Salvage {
       }
     }
     changes.addAll(new UnclaimedFolders(state, folders.keySet(), changes).keepFor(gone));
+    return changes;
+  }
+
+  /** An open segment stays so until its lease is revoked. */
+  private List<Segment> located(Lease lease) {
+    List<Segment> segments = new ArrayList<>(logs.segmentsOf(lease));
+    if (lease.phase() != Lease.Phase.SEALED
+        && !segments.isEmpty()
+        && segments.getLast().endEntry() != Segment.OPEN) {
+      ends.put(lease.id(), segments.getLast().endEntry());
+      segments.add(segments.removeLast().endingAt(Segment.OPEN));
+    }
+    return segments;
+  }
+
+  /** Seals the logs that have lost a replica. Call it once their leases are revoked. */
+  public List<Change> seals() {
+    List<Change> changes = new ArrayList<>();
+    ends.forEach((id, end) -> {
+      Segment last = Objects.requireNonNull(state.leases().get(id).lastSegment());
+      changes.add(new Change.LeaseSealed(id, last.endingAt(end)));
+    });
     return changes;
   }
 
@@ -177,12 +216,34 @@ public final class Salvage {
                 .anyMatch(folder -> !folder.isEmpty() && isUnclaimed(folder)));
   }
 
+  /** A purge leaves no file of a table, and neither does a table that has never been flushed. */
+  private boolean mayBePurged(Region region) {
+    Table table = state.catalog().table(region.tableId());
+    return (table.visible() ? !region.hidden() : table.dropped() != null)
+        && !isOnARoster(region)
+        && SalvagedTables.regionsReadBy(state, table).allMatch(id -> folder(id).isEmpty());
+  }
+
+  /** A roster from before the region's time cannot show that it has gone. */
+  private boolean isOnARoster(Region region) {
+    List<Roster> rosters =
+        region.contents().disks().stream()
+            .map(stocks::get)
+            .filter(Objects::nonNull)
+            .map(Stock::roster)
+            .filter(Objects::nonNull)
+            .toList();
+    return rostered.contains(region.id())
+        || (!rosters.isEmpty()
+            && rosters.stream().allMatch(roster -> roster.index() < region.tenure().changedAt()));
+  }
+
   private boolean isUnclaimed(HeldFolder folder) {
     Region region = state.regions().find(folder.regionId);
     return region == null || isUnfilled(region);
   }
 
-  /** A failover can end before the salvage does, and hand on entries that are gone. */
+  /** A start that was refused can have run a failover, and handed on entries that are gone. */
   private static Change reopen(
       Region region, @Nullable ObjectName manifest, Map<Long, Long> firstEntries) {
     List<Span> left =
@@ -208,9 +269,7 @@ public final class Salvage {
       return true;
     }
     long start = Math.max(region.contents().flushedBefore(), owner.flushedBefore());
-    return stocks.values().stream()
-            .flatMap(stock -> stock.logs().stream())
-            .anyMatch(log -> log.lease() == owner.id() && !log.runs().isEmpty())
+    return logs.holdsAnyOf(owner)
         && firstEntries.getOrDefault(owner.id(), 0L) <= start
         && !isReplayTrimmed(region, firstEntries);
   }
@@ -235,11 +294,14 @@ public final class Salvage {
         .call(address, new TakeStock(disk.name()), TIMEOUT)
         .thenAccept(stock -> {
           stocks.put(disk.name(), stock);
+          if (stock.roster() != null) {
+            rostered.addAll(stock.roster().regionIds());
+          }
           stock.folders().forEach(listing -> folder(listing.regionId()).add(listing, address));
         })
         .whenComplete((_, failure) -> {
           if (failure != null) {
-            gaps.add(disk.name());
+            silent.add(disk.identity());
           }
         })
         .exceptionally(_ -> null);
@@ -275,48 +337,5 @@ public final class Salvage {
     Table table = state.catalog().findTable(region.tableId());
     return table != null
         && (table.schema().ttlNanos() != 0 || !table.schema().allRollups().isEmpty());
-  }
-
-  /** One past the last entry that its replicas lack. All but one must say so (S14). */
-  private long firstReadable(Lease lease) {
-    for (Segment segment : lease.segments().reversed()) {
-      List<Stock> heard =
-          segment.replicas().stream()
-              .map(NodeIdentity::name)
-              .map(stocks::get)
-              .filter(Objects::nonNull)
-              .toList();
-      if (heard.size() >= Math.max(1, segment.replicas().size() - 1)) {
-        long first = heldFrom(segment, heard);
-        if (first > segment.firstEntry()) {
-          return first;
-        }
-      }
-    }
-    return 0;
-  }
-
-  /** Where the entries begin that the replicas hold between them, up to the segment's end. */
-  private static long heldFrom(Segment segment, List<Stock> replicas) {
-    List<HeldLog> logs =
-        replicas.stream()
-            .flatMap(stock -> stock.logs().stream())
-            .filter(log -> log.lease() == segment.lease())
-            .toList();
-    long first =
-        segment.endEntry() == Segment.OPEN
-            ? logs.stream().mapToLong(HeldLog::endEntry).reduce(0, Math::max)
-            : segment.endEntry();
-    List<HeldEntries> lastFirst =
-        logs.stream()
-            .flatMap(log -> log.runs().stream())
-            .sorted(Comparator.comparingLong(HeldEntries::endEntry).reversed())
-            .toList();
-    for (HeldEntries run : lastFirst) {
-      if (run.endEntry() >= first) {
-        first = Math.min(first, run.firstEntry());
-      }
-    }
-    return first;
   }
 }

@@ -13,7 +13,6 @@ import io.tallow.model.draft.CatalogDraft;
 import io.tallow.model.draft.DraftTable;
 import io.tallow.model.draft.LostColumns;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -54,7 +53,7 @@ final class SalvagedTables {
     TableSchema changed = old;
     List<Change> changes = new ArrayList<>();
     int firstLostId = known == null ? 0 : known.nextColumnId();
-    for (long regionId : regionsReadBy(table)) {
+    for (long regionId : widestFirst(table)) {
       firstLostId = Math.max(firstLostId, folders.apply(regionId).mark().nextColumnId());
       try {
         changed = LostColumns.repeat(folders.apply(regionId).mark(), changed);
@@ -92,13 +91,17 @@ final class SalvagedTables {
   }
 
   /** UNDROP can put the regions that a truncation took away under the table's definition again. */
-  private Collection<Long> regionsReadBy(Table table) {
+  static Stream<Long> regionsReadBy(ClusterState state, Table table) {
     Stream<Table> truncated =
-        catalog.droppedOf(table.schema().databaseId()).stream()
+        state.catalog().droppedOf(table.schema().databaseId()).stream()
             .filter(kept -> kept.dropped() != null && kept.dropped().truncatedFrom() == table.id());
     return Stream.concat(Stream.of(table), truncated)
         .flatMap(each -> state.regions().ofTable(each.id()).stream())
-        .map(region -> region.id())
+        .map(region -> region.id());
+  }
+
+  private List<Long> widestFirst(Table table) {
+    return regionsReadBy(state, table)
         .sorted(Comparator.comparingInt(id -> -folders.apply(id).mark().nextColumnId()))
         .toList();
   }

@@ -1,7 +1,5 @@
 package io.tallow.coordinator.disks;
 
-import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.Lease;
 import io.tallow.wire.DiskRequest.HeldLog;
 import io.tallow.wire.DiskRequest.NoteWithdrawal;
 import io.tallow.wire.DiskRequest.Stock;
@@ -42,23 +40,21 @@ public final class Withdrawals {
     return noted;
   }
 
-  /** Repeats the withdrawals of a log that the state does not know. */
-  static List<Change> repeat(Lease lease, Map<String, Stock> stocks) {
-    Segment last = lease.lastSegment();
+  /** Returns a log's segments with the withdrawals that the state does not know. */
+  static List<Segment> repeat(long lease, List<Segment> known, Map<String, Stock> stocks) {
+    Segment last = known.isEmpty() ? null : known.getLast();
     // The log may have gone on elsewhere. A cut must not make it longer than its known disks hold.
     long heldEnd = last == null ? 0 : heldEnd(last, stocks);
-    List<Segment> segments = lease.segments();
+    List<Segment> segments = known;
     for (Stock stock : stocks.values()) {
       for (Withdrawal note :
           Objects.requireNonNullElse(stock.withdrawals(), List.<Withdrawal>of())) {
-        if (note.lease() == lease.id() && note.firstEntry() <= heldEnd) {
+        if (note.lease() == lease && note.firstEntry() <= heldEnd) {
           segments = without(segments, note);
         }
       }
     }
-    return segments.equals(lease.segments())
-        ? List.of()
-        : List.of(new Change.SegmentsSet(lease.id(), segments));
+    return segments;
   }
 
   /** Cuts each segment that holds some of the entries into three, of which two may be empty. */

@@ -83,8 +83,14 @@ final class DroppedTableKeeper {
           workspace.change(
               new Change.TableKept(
                   table.schema(),
-                  new Dropped(now, dropped.truncatedFrom(), dropped.parked(), dropped.bytes())));
-        } else if (time.expiry(database.options().undropWindow()).isFinal(dropped.atNanos())) {
+                  new Dropped(
+                      now,
+                      dropped.truncatedFrom(),
+                      dropped.parked(),
+                      dropped.bytes(),
+                      dropped.mayBeUndone())));
+        } else if (!dropped.mayBeUndone()
+            && time.expiry(database.options().undropWindow()).isFinal(dropped.atNanos())) {
           if (!workspace.entryIsFull()) {
             workspace.change(new Change.TableRemoved(table.id()));
           }

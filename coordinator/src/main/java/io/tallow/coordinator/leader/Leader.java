@@ -12,6 +12,7 @@ import io.tallow.coordinator.disks.SegmentDisks;
 import io.tallow.coordinator.health.LastHandOver;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.health.Succession;
+import io.tallow.coordinator.procedures.Failover;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.time.HostClocks;
@@ -24,7 +25,6 @@ import io.tallow.wire.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,6 @@ public final class Leader {
   private final Membership membership;
   private final Newcomers newcomers;
   private final EarlierReleases earlierReleases;
-  private final LostHistory lostHistory;
   private final Succession succession;
   private final Reconciler reconciler;
   private final CatalogFeed feed;
@@ -57,7 +56,10 @@ public final class Leader {
   private final PlannedMoves planned;
   private final Balancer balancer;
   private final AdminRequests admin;
+  private @Nullable LostHistory lostHistory;
   private boolean started;
+  private boolean isOrdering;
+  private boolean isConfirmed;
 
   /**
    * Prepares to lead.
@@ -94,7 +96,6 @@ public final class Leader {
     membership = new Membership(workspace, consensus, failovers);
     newcomers = new Newcomers(term, workspace.state());
     earlierReleases = new EarlierReleases(term, workspace.state(), membership);
-    lostHistory = new LostHistory(workspace, membership);
     succession =
         new Succession(
             term,
@@ -139,7 +140,24 @@ public final class Leader {
     return new TallowException(ErrorCode.NOT_LEADER, "this coordinator is not the leader");
   }
 
-  public void start(@Nullable Predecessor predecessor, Duration unwatched, Relocation relocation) {
+  /**
+   * Begins to lead. A catalog that may be outdated would give out ids again, and purge what later
+   * changes had kept. So it runs only failovers, and with a salvage due not even those (S15).
+   *
+   * @param confirmed completes once the catalog is known to be current, or has been salvaged
+   */
+  public void start(
+      @Nullable Predecessor predecessor,
+      Duration unwatched,
+      Relocation relocation,
+      CompletableFuture<?> confirmed,
+      @Nullable Acceptance acceptance) {
+    if (acceptance != null) {
+      lostHistory = new LostHistory(workspace, membership, acceptance);
+    }
+    if (!confirmed.isDone()) {
+      workspace.hold(step -> acceptance != null || !(step instanceof Failover));
+    }
     relocation.awaitCallers(
         term,
         workspace.state(),
@@ -150,27 +168,47 @@ public final class Leader {
           if (relocation.mayBeACopy(workspace.state())) {
             relocation.forgetAddresses(workspace, membership);
             // Probes, orders and routes come from the committed state.
-            workspace.afterCommit(() -> term.soon(() -> startParts(null)));
+            workspace.afterCommit(() -> term.soon(() -> startParts(null, confirmed)));
           } else {
-            startParts(predecessor);
+            startParts(predecessor, confirmed);
           }
         });
   }
 
-  private void startParts(@Nullable Predecessor predecessor) {
+  private void startParts(@Nullable Predecessor predecessor, CompletableFuture<?> confirmed) {
     started = true;
     // It may expect a full link, which the first probes must allow for.
     succession.start();
     membership.start(predecessor);
     earlierReleases.start();
-    reconciler.start();
+    if (lostHistory == null) {
+      startOrdering();
+    }
+    if (confirmed.isDone()) {
+      startKeepers();
+    } else {
+      confirmed.thenRun(() -> term.soon(this::startKeepers));
+    }
+    workspace.executor().start();
+  }
+
+  private void startOrdering() {
+    if (!isOrdering) {
+      isOrdering = true;
+      reconciler.start();
+    }
+  }
+
+  private void startKeepers() {
+    isConfirmed = true;
+    lostHistory = null;
+    workspace.hold(_ -> false);
+    startOrdering();
     new Relief(term, workspace.context(), cures, planned).start();
     new HeirNamer(workspace, cures).start();
     new DroppedTableKeeper(workspace).start(new RowsForBackups(workspace)::advance);
     new FullDisks(workspace).start();
     placement.start();
-    workspace.executor().start();
-
     new DoomedRestores(workspace).checkAll();
     tries.start();
     staged.start();
@@ -214,8 +252,10 @@ public final class Leader {
       return false;
     }
     // Owners hear first, so that a gateway finds a region where its new route says.
-    if (started) {
+    if (isOrdering) {
       reconciler.sendOrders();
+    }
+    if (isConfirmed) {
       archive.wake();
     }
     feed.applied(entry);
@@ -224,12 +264,11 @@ public final class Leader {
     return true;
   }
 
-  /**
-   * After an accepted loss. If it gives true, this request is answered once the skip has committed.
-   */
-  public boolean skipLostHistory(
-      CoordinatorRequest.FetchDuties disk, Consumer<List<String>> refusal) {
-    return !term.isOver() && started && lostHistory.skipPast(disk, refusal);
+  /** While a salvage is due, a disk node gets no duties, but its request shows what was lost. */
+  public void hearBeforeSalvage(CoordinatorRequest.FetchDuties disk) {
+    if (!term.isOver() && started && lostHistory != null) {
+      lostHistory.hear(disk);
+    }
   }
 
   public CompletableFuture<?> handle(CoordinatorRequest<?> request) {

@@ -1,8 +1,13 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Salvage;
+import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.procedures.ChangeArchive;
+import io.tallow.coordinator.procedures.Restore;
+import io.tallow.coordinator.procedures.SchemaChanges;
+import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
@@ -10,8 +15,10 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.ClusterTime;
 import io.tallow.model.Expiry;
+import io.tallow.procedure.Procedure;
 import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.CoordinatorRequest.FetchDuties;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RecordedChange;
 import io.tallow.wire.Role;
 import java.time.Duration;
@@ -19,7 +26,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,7 +41,7 @@ public final class LostHistory {
   /** Far more changes than fit between two of a disk node's stamps. */
   private static final long MARGIN = 1_000_000;
 
-  /** A disk node may be gone for good. */
+  /** For a disk node that does not answer. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** Every running disk node calls within this time, also one that the older catalog lacks. */
@@ -45,13 +51,14 @@ public final class LostHistory {
 
   private final Workspace workspace;
   private final Membership membership;
+  private final Acceptance acceptance;
   private final Set<String> callers = new HashSet<>();
   private final long lastChangeNanos;
   private boolean begun;
   private long shown;
-  private boolean skipped;
 
-  LostHistory(Workspace workspace, Membership membership) {
+  LostHistory(Workspace workspace, Membership membership, Acceptance acceptance) {
+    this.acceptance = acceptance;
     this.workspace = workspace;
     this.membership = membership;
     List<RecordedChange> changes = workspace.state().history().all();
@@ -65,13 +72,8 @@ public final class LostHistory {
         || ids(disk).anyMatch(id -> id >= nextId);
   }
 
-  /**
-   * No one disk node need show the loss, so the first to ask causes a skip whatever it shows.
-   * Returns false until that has been made.
-   *
-   * @param refusal gets the disk nodes that are not fenced, in which case there will be no skip
-   */
-  boolean skipPast(FetchDuties disk, Consumer<List<String>> refusal) {
+  /** No one disk node need show the loss, so the first to ask begins the salvage. */
+  void hear(FetchDuties disk) {
     ClusterState state = workspace.state();
     CatalogStamp stamp = disk.stamp();
     if (stamp != null && stamp.bootId() != workspace.config().self().bootId()) {
@@ -81,31 +83,61 @@ public final class LostHistory {
     callers.add(disk.disk());
     if (!begun) {
       begun = true;
-      salvage(workspace.term().nanoTime(), refusal);
+      survey(workspace.term().nanoTime());
     }
-    return skipped;
   }
 
-  private void salvage(long since, Consumer<List<String>> refusal) {
+  private void survey(long since) {
     Term term = workspace.term();
-    long waited = term.nanoTime() - since;
+    Duration waited = Duration.ofNanos(term.nanoTime() - since);
     var salvage = new Salvage(term.environment(), workspace.state());
     salvage
         .survey(callers)
-        .thenAccept(gaps ->
-            term.soon(() -> {
-              if (!salvage.unfenced().isEmpty()) {
-                refusal.accept(salvage.unfenced());
-              } else if (waited < TIME_TO_CALL.toNanos()
-                  || (!gaps.isEmpty() && term.nanoTime() - since < PATIENCE.toNanos())) {
-                term.schedule(RETRY_PAUSE, () -> salvage(since, refusal));
-              } else {
-                if (!gaps.isEmpty()) {
-                  LOG.warn("going on without what only {} could show", gaps);
-                }
-                goOn(salvage);
-              }
-            }));
+        .thenAccept(gaps -> term.soon(() -> judge(salvage, gaps, since, waited)));
+  }
+
+  private void judge(Salvage salvage, Set<String> gaps, long since, Duration waited) {
+    List<NodeIdentity> silent =
+        salvage.silent().stream()
+            .filter(disk -> !acceptance.goneDisks().contains(disk.name()))
+            .toList();
+    boolean isPatient = workspace.term().nanoTime() - since < PATIENCE.toNanos();
+    if (!salvage.unfenced().isEmpty()) {
+      refuse(
+          "have not been restarted from this release, and may take writes that would be lost",
+          salvage.unfenced(),
+          "Stop all coordinators and disk nodes, and start them again");
+    } else if (waited.compareTo(TIME_TO_CALL) < 0
+        || (isPatient && !(gaps.isEmpty() && silent.isEmpty()))) {
+      workspace.term().schedule(RETRY_PAUSE, () -> survey(since));
+    } else if (couldAcknowledgeAWrite(silent)) {
+      refuse(
+          "do not answer, and may hold the only copies of rows or still take writes",
+          silent.stream().map(NodeIdentity::name).toList(),
+          "Restart them. If they are stopped for good, write their names into each coordinator's"
+              + " file \"%s\". Then start all coordinators again".formatted(Consensus.ACCEPT_LOSS));
+    } else {
+      List<String> missing =
+          Stream.concat(gaps.stream(), salvage.silent().stream().map(NodeIdentity::name)).toList();
+      if (!missing.isEmpty()) {
+        LOG.warn("going on without what only {} could show", missing);
+      }
+      goOn(salvage);
+    }
+  }
+
+  /** Disk nodes that run on behind a cut look like stopped ones. */
+  private boolean couldAcknowledgeAWrite(List<NodeIdentity> disks) {
+    return disks.stream().map(NodeIdentity::host).distinct().count()
+        >= workspace.config().fewestCopies();
+  }
+
+  private void refuse(String problem, List<String> disks, String remedy) {
+    acceptance
+        .refusal()
+        .accept(
+            "the loss is not accepted, since these disk nodes %s: %s. %s"
+                .formatted(problem, String.join(", ", disks), remedy));
   }
 
   private void goOn(Salvage salvage) {
@@ -122,6 +154,7 @@ public final class LostHistory {
         new Change.HistorySkipped(
             Math.max(shown, Math.max(state.nextId(), state.index())) + MARGIN));
     ChangeArchive.newHistory(workspace.context()).ifPresent(workspace::change);
+    endLostProcedures();
     // These add hidden columns, which must not take the ids of lost ones.
     for (Table table :
         state.catalog().tables().stream().filter(t -> !t.schema().isView()).toList()) {
@@ -144,7 +177,40 @@ public final class LostHistory {
     for (Node owner : List.copyOf(state.nodes(Role.STORAGE))) {
       membership.revoke(owner.lease(), "the coordinator has lost changes");
     }
-    skipped = true;
+    salvage.seals().forEach(workspace::change);
+    keepDroppedTables();
+    workspace.change(new Change.Salvaged(acceptance.era()));
+    workspace.afterCommit(workspace.clock()::forget);
+  }
+
+  /**
+   * The lost history has finished or undone these, and their clients are long gone. A second run
+   * would act on later rows, and on folders that the first has filled. A new table does no harm,
+   * and gets the rows that it had.
+   */
+  private void endLostProcedures() {
+    Relocation.setBackupsApart(workspace);
+    for (Procedure<Task> procedure : List.copyOf(workspace.ledger().unfinished())) {
+      boolean isClients = procedure.tenant() != null || procedure.step() instanceof Restore;
+      if (isClients
+          && !(procedure.step() instanceof Backup
+              || procedure.type().equals(SchemaChanges.CREATE_TABLE))
+          && workspace.ledger().find(procedure.id()) != null) {
+        workspace.executor().cancel(procedure.id(), "a loss was accepted before it had committed");
+      }
+    }
+  }
+
+  private void keepDroppedTables() {
+    for (Table table : List.copyOf(workspace.state().catalog().tables())) {
+      if (table.dropped() != null) {
+        LOG.warn(
+            "an UNDROP may have been lost, so the dropped rows of {}.{} stay until PURGE TABLE",
+            workspace.state().catalog().database(table.schema().databaseId()).name(),
+            table.schema().name());
+        workspace.change(new Change.TableKept(table.schema(), table.dropped().inDoubt()));
+      }
+    }
   }
 
   private static LongStream ids(FetchDuties disk) {

@@ -138,7 +138,7 @@ public final class Relocation {
     }
   }
 
-  private static void setBackupsApart(Workspace workspace) {
+  static void setBackupsApart(Workspace workspace) {
     for (Procedure<Task> procedure : List.copyOf(workspace.ledger().unfinished())) {
       Context context = workspace.context();
       Task step =

@@ -99,7 +99,10 @@ final class Reporter {
         for (Table table : state.catalog().droppedOf(candidate.id())) {
           Dropped dropped = requireNonNull(table.dropped());
           long at = dropped.atNanos() + lag;
-          long until = at + Math.min(window, Long.MAX_VALUE - 1 - at);
+          long until =
+              at
+                  + Math.min(
+                      dropped.mayBeUndone() ? Long.MAX_VALUE : window, Long.MAX_VALUE - 1 - at);
           rows.add(
               new Reports.DroppedTable(
                   candidate.name(),

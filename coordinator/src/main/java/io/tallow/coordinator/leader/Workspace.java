@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Workspace implements Host<Task, Change> {
   private static final int MOST_UNANSWERED = 200_000;
+  private static final String HELD = "held steps";
 
   private final Term term;
   private final Committed committed;
@@ -64,6 +66,7 @@ public final class Workspace implements Host<Task, Change> {
   private final ClusterVersion version;
   private final FaultySteps faultySteps;
   private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
+  private Predicate<Task> isHeld = _ -> false;
   private long promises;
 
   Workspace(
@@ -193,6 +196,12 @@ public final class Workspace implements Host<Task, Change> {
     return future;
   }
 
+  /** Keeps these steps from running, in place of any that were held before. */
+  void hold(Predicate<Task> steps) {
+    isHeld = steps;
+    executor.signal(HELD);
+  }
+
   void mayBeUsable(String node) {
     executor.signal(Fitness.CAPACITY);
     executor.signal(new Fitness.Usable(node));
@@ -239,6 +248,9 @@ public final class Workspace implements Host<Task, Change> {
   @Override
   public Outcome<Task, Change> run(Procedure<Task> procedure) {
     Task step = procedure.step();
+    if (isHeld.test(step)) {
+      return new Outcome.Wait<>(HELD, "the disk nodes to show that the catalog is current");
+    }
     long start = term.nanoTime();
     Failure fault = faultySteps.failureOf(procedure, start);
     if (fault != null) {
@@ -293,9 +305,6 @@ public final class Workspace implements Host<Task, Change> {
       throw bug;
     }
     writer.add(change);
-    if (change instanceof Change.HistorySkipped) {
-      clock.forget();
-    }
     if (change instanceof Change.DatabaseSet) {
       term.soon(() -> chores().run(checkRestores));
     }

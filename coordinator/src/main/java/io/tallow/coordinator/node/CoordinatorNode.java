@@ -105,6 +105,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
             config.self().bootId(),
             config.coordinators().size() == 1,
             () -> committed.cluster(),
+            consensus::era,
             this::warnPeers);
     var client = new CoordinatorClient(loop, environment.network(), config.coordinators());
     presence = new Presence(loop, client, this::state);
@@ -241,6 +242,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
       lead(term);
     }
     committed.requireSpokenBy(config.versions());
+    guard.applied();
   }
 
   /** Nothing may be sent between the commit and this (S25). */
@@ -295,7 +297,8 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
             faultySteps,
             this::restart);
     leader = elected;
-    elected.start(vigil.handOver(), probeGaps.unwatched(), relocation);
+    elected.start(
+        vigil.handOver(), probeGaps.unwatched(), relocation, guard.confirmed(), guard.acceptance());
   }
 
   @Override
@@ -323,6 +326,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     raiseStamp();
     pages = new CatalogPages(environment.loop(), committed.history());
     committed.requireSpokenBy(config.versions());
+    guard.applied();
   }
 
   @Override
@@ -374,7 +378,10 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     relocation.heard(request);
     if (leader != null && request instanceof CoordinatorRequest<?> forLeader) {
       Leader current = leader;
-      return guard.pass(forLeader, () -> current.handle(forLeader), current::skipLostHistory);
+      if (request instanceof CoordinatorRequest.FetchDuties disk) {
+        current.hearBeforeSalvage(disk);
+      }
+      return guard.pass(forLeader, () -> current.handle(forLeader));
     }
     if (request instanceof CoordinatorRequest.FetchCatalog fetch) {
       fetch.requireSpeaks(committed.cluster().version());
@@ -399,6 +406,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
         && fetch.sinceIndex() < history.latest()
         && fetch.referredAt() <= committed.cluster().index()
         && (history.reaches(fetch.sinceIndex()) || followed == null || fetch.referredAt() > 0)
-        && !relocation.mayBeACopy(committed.cluster());
+        && !relocation.mayBeACopy(committed.cluster())
+        && !guard.isSalvageDue();
   }
 }

@@ -1,6 +1,7 @@
 package io.tallow.coordinator.node;
 
 import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.leader.Acceptance;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.leader.LostHistory;
 import io.tallow.coordinator.state.ClusterState;
@@ -12,15 +13,22 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.Done;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import io.tallow.wire.runtime.Environment;
+import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
-import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops coordinators whose catalog lacks committed changes. Peers normally prevent that (S15), but
@@ -31,51 +39,64 @@ final class OldCatalogGuard {
   /** Each start commits a little, and would in the end pass for current. So the finding is kept. */
   static final String OUTDATED = "outdated";
 
-  static final String ACCEPTED = Consensus.ACCEPT_LOSS;
+  /** Every running disk node calls within this time. */
+  private static final Duration SECOND_OPINION = Duration.ofSeconds(3);
 
   private enum Standing {
     UNREAD,
     UNPROVEN,
-    ACCEPTED,
     OUTDATED
   }
+
+  private record Folder(boolean isOutdated, List<String> goneDisks) {}
 
   private final Environment environment;
   private final long bootId;
   private final boolean alone;
   private final Supplier<CompletableFuture<?>> warnPeers;
   private final Supplier<ClusterState> committed;
+  private final LongSupplier era;
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
   private Standing standing = Standing.UNREAD;
   private long indexAtStart = -1;
   private long unconfirmedSince;
+  private CompletableFuture<Done> confirmed = CompletableFuture.completedFuture(Done.DONE);
+  private final Set<String> confirmingHosts = new HashSet<>();
   private boolean awaitsDisk;
+  private boolean awaitsSalvage;
+  private boolean hasEndedAcceptance;
+  private final Set<String> goneDisks = new HashSet<>();
 
   OldCatalogGuard(
       Environment environment,
       long bootId,
       boolean alone,
       Supplier<ClusterState> committed,
+      LongSupplier era,
       Supplier<CompletableFuture<?>> warnPeers) {
     this.alone = alone;
     this.warnPeers = warnPeers;
     this.environment = environment;
     this.bootId = bootId;
     this.committed = committed;
+    this.era = era;
   }
 
   void start() {
     environment
         .loop()
-        .offload(this::readStanding)
+        .offload(this::readFolder)
         .whenComplete((read, unreadable) -> {
           if (unreadable != null) {
             failure.complete(new IOException("cannot read the coordinator's folder", unreadable));
             return;
           }
-          standing = standing == Standing.OUTDATED ? standing : read;
-          if (read == Standing.OUTDATED) {
+          goneDisks.addAll(read.goneDisks());
+          if (read.isOutdated()) {
+            standing = Standing.OUTDATED;
             failure.complete(refusal());
+          } else if (standing == Standing.UNREAD) {
+            standing = Standing.UNPROVEN;
           }
         });
   }
@@ -100,19 +121,58 @@ final class OldCatalogGuard {
     // An older copy of the log cannot have a life on record that still runs.
     boolean isOnRecord =
         state.nodes(Role.COORDINATOR).stream().anyMatch(node -> node.identity().bootId() == bootId);
-    awaitsDisk = inherited != 0 || !(isOnRecord || state.nodes(Role.DISK).isEmpty());
-    unconfirmedSince = awaitsDisk ? indexAtStart : 0;
-    if (standing == Standing.ACCEPTED && !alone && isOnRecord && inherited == 0) {
-      // A peer has led since this start, and has made the skip.
-      standing = Standing.UNPROVEN;
+    awaitsSalvage = isSalvageDue();
+    awaitsDisk =
+        awaitsSalvage || inherited != 0 || !(isOnRecord || state.nodes(Role.DISK).isEmpty());
+    confirmingHosts.clear();
+    unconfirmedSince = awaitsDisk && !awaitsSalvage ? indexAtStart : 0;
+    confirmed = new CompletableFuture<>();
+    if (!awaitsDisk) {
+      confirmed.complete(Done.DONE);
+    }
+  }
+
+  /** Completes once this leader's catalog is known to be current, or has been salvaged. */
+  CompletableFuture<?> confirmed() {
+    return confirmed;
+  }
+
+  /** Whether an operator has accepted a loss, and the catalog has yet to be fitted to the disks. */
+  boolean isSalvageDue() {
+    return era.getAsLong() != 0 && era.getAsLong() != committed.get().era();
+  }
+
+  @Nullable Acceptance acceptance() {
+    return isSalvageDue()
+        ? new Acceptance(
+            era.getAsLong(), goneDisks, reason -> failure.complete(new IOException(reason)))
+        : null;
+  }
+
+  /** Call it after each entry and snapshot. */
+  void applied() {
+    if (era.getAsLong() == 0 || isSalvageDue()) {
+      return;
+    }
+    if (awaitsSalvage) {
+      awaitsSalvage = false;
+      awaitsDisk = false;
+      indexAtStart = committed.get().index();
+      confirmed.complete(Done.DONE);
+    }
+    if (!hasEndedAcceptance) {
+      // After a failure the files only name this era again, so the next start may remove them.
+      hasEndedAcceptance = true;
+      var _ = environment.loop().offload(this::removeAcceptance);
     }
   }
 
   /** A peer still runs that a confirmed leader has recorded, so no disk node need be awaited. */
   void groupHasRun() {
-    if (!alone) {
+    if (!alone && !awaitsSalvage) {
       awaitsDisk = false;
       unconfirmedSince = 0;
+      confirmed.complete(Done.DONE);
     }
   }
 
@@ -133,15 +193,12 @@ final class OldCatalogGuard {
   /**
    * Lets the leader answer once a disk node has confirmed the folder. Until then, what it promised
    * could be undone by the latest folder, and what it told could destroy newer data.
-   *
-   * @param skip hears each disk node first, if the operator has accepted a loss, and may hold it
-   *     back. It is given a way to name the disk nodes that bar the acceptance.
    */
-  CompletableFuture<?> pass(
-      CoordinatorRequest<?> request,
-      Supplier<CompletableFuture<?>> leader,
-      BiPredicate<FetchDuties, Consumer<List<String>>> skip) {
-    if (request instanceof FetchDuties fetch && standing == Standing.UNPROVEN && knowsMore(fetch)) {
+  CompletableFuture<?> pass(CoordinatorRequest<?> request, Supplier<CompletableFuture<?>> leader) {
+    if (request instanceof FetchDuties fetch
+        && standing == Standing.UNPROVEN
+        && !awaitsSalvage
+        && knowsMore(fetch)) {
       if (!alone) {
         // A deposed leader lacks changes too. Only one that can still answer is outdated.
         return leader
@@ -155,7 +212,7 @@ final class OldCatalogGuard {
     }
     boolean held =
         switch (request) {
-          case FetchDuties _ -> standing == Standing.UNREAD;
+          case FetchDuties _ -> standing == Standing.UNREAD || awaitsSalvage;
           // A salvage must find the storage nodes' releases as the older folder has them.
           case CoordinatorRequest.Register r -> awaitsDisk && r.node().role() == Role.STORAGE;
           // An operator must be able to see which disk nodes it waits for.
@@ -175,32 +232,37 @@ final class OldCatalogGuard {
     if (held || standing == Standing.OUTDATED) {
       return CompletableFuture.failedFuture(unconfirmed());
     }
-    if (request instanceof AdminRequest.ListRegions
-        && awaitsDisk
-        && standing != Standing.UNPROVEN) {
+    if (request instanceof AdminRequest.ListRegions && awaitsSalvage) {
       return leader.get().thenApply(listing -> beforeSalvage((Reports.Regions) listing));
     }
     if (!(request instanceof FetchDuties disk)) {
       return leader.get();
     }
-    if (standing != Standing.ACCEPTED) {
-      awaitsDisk = false;
-    } else if ((alone || awaitsDisk || knowsMore(disk))
-        && !skip.test(disk, this::refuseAcceptance)) {
-      awaitsDisk = true;
-      return CompletableFuture.failedFuture(Leader.notLeader());
-    }
     // The duties leave after a new entry, so no stamp goes out while the log is in doubt.
     unconfirmedSince = 0;
+    awaitsDisk = false;
+    confirmBy(disk.disk());
     var stamp = new CatalogStamp(bootId, committed.get().index());
-    return leader
-        .get()
-        .thenCompose(duties ->
-            endAcceptance()
-                .thenApply(_ -> {
-                  awaitsDisk = false;
-                  return ((DiskDuties) duties).stamped(stamp);
-                }));
+    return leader.get().thenApply(duties -> ((DiskDuties) duties).stamped(stamp));
+  }
+
+  /** One disk may have gone back with the coordinator, as when a host's snapshot is restored. */
+  private void confirmBy(String disk) {
+    if (confirmed.isDone()) {
+      return;
+    }
+    ClusterState state = committed.get();
+    CompletableFuture<Done> ofThisTerm = confirmed;
+    if (confirmingHosts.isEmpty()) {
+      environment.loop().schedule(SECOND_OPINION, () -> ofThisTerm.complete(Done.DONE));
+    }
+    NodeIdentity known = state.findIdentity(disk);
+    confirmingHosts.add(known == null ? "" : known.host());
+    long hosts =
+        state.nodes(Role.DISK).stream().map(node -> node.identity().host()).distinct().count();
+    if (confirmingHosts.stream().filter(host -> !host.isEmpty()).count() >= Math.min(2, hosts)) {
+      confirmed.complete(Done.DONE);
+    }
   }
 
   /**
@@ -220,47 +282,28 @@ final class OldCatalogGuard {
         "no disk node has confirmed that the coordinator's folder is current");
   }
 
-  /** An acceptance lasts until the skip has committed, and ends before any disk node serves. */
-  private CompletableFuture<?> endAcceptance() {
-    if (standing != Standing.ACCEPTED) {
-      return CompletableFuture.completedFuture(Done.DONE);
-    }
-    indexAtStart = committed.get().index();
-    return environment
-        .loop()
-        .offload(this::removeAcceptance)
-        .thenRun(() -> standing = standing == Standing.ACCEPTED ? Standing.UNPROVEN : standing);
-  }
-
-  private void refuseAcceptance(List<String> unfenced) {
-    failure.complete(
-        new IOException(
-            "the loss is not accepted, since these disk nodes have not been restarted from this release, and may take writes that would be lost: %s. Stop all coordinators and disk nodes, see that each coordinator's folder has the file \"%s\", and start them again"
-                .formatted(String.join(", ", unfenced), ACCEPTED)));
-  }
-
   private boolean knowsMore(FetchDuties disk) {
     return LostHistory.isShownBy(disk, bootId, indexAtStart, committed.get().nextId());
   }
 
-  private Standing readStanding() throws IOException {
+  private Folder readFolder() throws IOException {
     List<String> names = environment.volume().list("");
-    if (names.contains(OUTDATED)) {
-      return Standing.OUTDATED;
+    String gone = "";
+    if (names.contains(Consensus.ACCEPT_LOSS)) {
+      try (Volume.File file = environment.volume().open(Consensus.ACCEPT_LOSS)) {
+        var text = ByteBuffer.allocate(Math.toIntExact(file.size()));
+        file.read(0, text);
+        gone = new String(text.array(), StandardCharsets.UTF_8);
+      }
     }
-    if (!names.contains(ACCEPTED)) {
-      return Standing.UNPROVEN;
-    }
-    if (!alone) {
-      // It may never lead, and must not keep the acceptance for some later loss.
-      removeAcceptance();
-    }
-    return Standing.ACCEPTED;
+    return new Folder(names.contains(OUTDATED), List.of(gone.split("[\\s,]+")));
   }
 
   private Done removeAcceptance() throws IOException {
-    environment.volume().delete(ACCEPTED);
-    environment.volume().syncFolder("");
+    for (String name : List.of(Consensus.ACCEPT_LOSS, Consensus.ERA_BEGUN)) {
+      environment.volume().delete(name);
+      environment.volume().syncFolder("");
+    }
     return Done.DONE;
   }
 
@@ -276,6 +319,6 @@ final class OldCatalogGuard {
             + (alone ? ". " : ", for all coordinators before you start any. ")
             + "To go on and lose all that is newer, stop every disk node, rename this folder's file"
             + " \"%s\" to \"%s\", and start all nodes from this release"
-                .formatted(OUTDATED, ACCEPTED));
+                .formatted(OUTDATED, Consensus.ACCEPT_LOSS));
   }
 }

@@ -82,7 +82,7 @@ record DroppedTables(Context context, long databaseId) {
       changes.add(
           new Change.TableKept(
               SchemaEditor.heirOf(table, keptId, table.name()),
-              new Dropped(now, successorId, false, null)));
+              new Dropped(now, successorId, false, null, false)));
       if (successorId != table.id()) {
         changes.addAll(follow(table.id(), successorId == 0 ? keptId : successorId));
       }
@@ -110,7 +110,12 @@ record DroppedTables(Context context, long databaseId) {
         changes.add(
             new Change.TableKept(
                 kept.schema(),
-                new Dropped(dropped.atNanos(), newId, dropped.parked(), dropped.bytes())));
+                new Dropped(
+                    dropped.atNanos(),
+                    newId,
+                    dropped.parked(),
+                    dropped.bytes(),
+                    dropped.mayBeUndone())));
       }
     }
     return changes;

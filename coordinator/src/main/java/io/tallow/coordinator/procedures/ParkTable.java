@@ -74,7 +74,9 @@ public record ParkTable(long tableId) implements Task.First {
     owned(context).forEach(region -> changes.add(new Change.RegionParked(region.id())));
     changes.add(
         new Change.TableKept(
-            table.schema(), new Dropped(dropped.atNanos(), dropped.truncatedFrom(), true, bytes)));
+            table.schema(),
+            new Dropped(
+                dropped.atNanos(), dropped.truncatedFrom(), true, bytes, dropped.mayBeUndone())));
     return context.done(changes);
   }
 }

@@ -16,6 +16,7 @@ public final class SchemaChanges {
   public static final List<String> STEPS =
       List.of("plan", "await_marks", "await_regions", "commit", "publish", "rollback");
 
+  public static final String CREATE_TABLE = "create_table";
   public static final String DROP_DATABASE = "drop_database";
 
   private SchemaChanges() {}
@@ -104,7 +105,7 @@ public final class SchemaChanges {
 
   private static String typeOf(SchemaChange change) {
     return switch (change) {
-      case SchemaChange.CreateTable _ -> "create_table";
+      case SchemaChange.CreateTable _ -> CREATE_TABLE;
       case SchemaChange.AlterTable _ -> "alter_table";
       case SchemaChange.TruncateTable _ -> "truncate_table";
       case SchemaChange.DropTable _ -> "drop_table";

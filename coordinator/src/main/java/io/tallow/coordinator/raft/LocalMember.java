@@ -49,14 +49,15 @@ final class LocalMember implements Voter {
   private volatile boolean refilling;
   private volatile long handingOverUntil = System.nanoTime();
 
-  LocalMember(RaftConfig config, RaftServer server, ReplicaFeed feed) throws IOException {
+  LocalMember(RaftConfig config, RaftServer server, ReplicaFeed feed, boolean isFounding)
+      throws IOException {
     this.config = config;
     this.fourVoters = Files.exists(fourVotersFile(config));
     this.server = server;
     this.division = server.getDivision(RatisSettings.GROUP);
     this.feed = feed;
     this.inbox = new RatisInbox(division, feed);
-    if (!isAdmitted() && lastEntry().getIndex() < 0) {
+    if (!isAdmitted() && !isFounding && lastEntry().getIndex() < 0) {
       DurableFiles.replace(refillingFile(), "");
     }
     this.refilling = Files.exists(refillingFile());

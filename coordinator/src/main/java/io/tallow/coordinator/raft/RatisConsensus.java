@@ -35,6 +35,7 @@ public final class RatisConsensus implements Consensus {
 
   private final RaftConfig config;
   private final Loop loop;
+  private final Eras eras;
   private final PeerLink link;
   private final Consumer<Throwable> onFailure;
 
@@ -64,7 +65,8 @@ public final class RatisConsensus implements Consensus {
       Consumer<Throwable> onFailure) {
     this.config = config;
     this.loop = loop;
-    this.link = new PeerLink(config, peerLoop, peerNetwork);
+    this.eras = new Eras(config, peerLoop, peerNetwork, onFailure);
+    this.link = new PeerLink(config, peerLoop, eras.network());
     this.onFailure = onFailure;
   }
 
@@ -100,6 +102,11 @@ public final class RatisConsensus implements Consensus {
       }
       return member.submit(parts.getLast());
     });
+  }
+
+  @Override
+  public long era() {
+    return eras.era();
   }
 
   @Override
@@ -165,6 +172,7 @@ public final class RatisConsensus implements Consensus {
   }
 
   private LocalMember launch(ReplicaFeed feed) throws IOException {
+    eras.enter(link::isClosed);
     new TermFile(config.folder()).mendIfEmptied();
     RaftProperties properties = RatisSettings.properties(config);
     RaftServer server =
@@ -177,7 +185,7 @@ public final class RatisConsensus implements Consensus {
             .setOption(StartupOption.RECOVER)
             .build();
     server.start();
-    var member = new LocalMember(config, server, feed);
+    var member = new LocalMember(config, server, feed, eras.isFounding());
     if (!config.isArbiter() && member.groupSize() != config.members().size()) {
       server.close();
       throw new IOException(

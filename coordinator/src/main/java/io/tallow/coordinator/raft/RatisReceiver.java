@@ -62,6 +62,8 @@ final class RatisReceiver implements Network.Handler {
       case RaftRequest.AskPeers _ ->
           completedFuture(new RaftRequest.Peers(peers.addresses().all()));
       case RaftRequest.ForceStart _ -> forceStart();
+      case RaftRequest.AskEra _, RaftRequest.AskStandingInEra _, RaftRequest.DeliverInEra _ ->
+          refuse("this member knows no eras");
       case Deliver delivery ->
           peers.accept(delivery.sender())
               ? peers.exchange(delivery.sender().name(), () -> tryToDeliver(delivery))

@@ -7,10 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.LongAccumulator;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
@@ -44,7 +45,7 @@ final class TermFile {
     if (!isEmptied()) {
       return;
     }
-    long term = lastStoredTerm() + SKIPPED_TERMS;
+    long term = lastStored().getTerm() + SKIPPED_TERMS;
     Path draft =
         Files.writeString(file.resolveSibling("raft-meta.tmp"), "term=" + term + "\nvotedFor=\n");
     FileVolume.sync(draft);
@@ -57,12 +58,16 @@ final class TermFile {
     return Files.exists(file) && Files.size(file) == 0;
   }
 
-  private long lastStoredTerm() throws IOException {
+  /** Returns the last entry in the log or a snapshot. Call it before Ratis starts. */
+  TermIndex lastStored() throws IOException {
+    if (Files.notExists(group)) {
+      return TermIndex.INITIAL_VALUE;
+    }
     List<Path> stored;
     try (Stream<Path> walk = Files.walk(group)) {
       stored = walk.filter(Files::isRegularFile).toList();
     }
-    var highest = new LongAccumulator(Math::max, 0);
+    var entries = new TreeSet<>(List.of(TermIndex.INITIAL_VALUE));
     for (Path path : stored) {
       LogSegmentPath segment = LogSegmentPath.matchLogSegment(path);
       Matcher snapshot =
@@ -74,11 +79,13 @@ final class TermFile {
             RatisSettings.LARGEST_APPEND,
             CorruptionPolicy.WARN_AND_RETURN,
             null,
-            entry -> highest.accumulate(entry.getTerm()));
+            entry -> entries.add(TermIndex.valueOf(entry)));
       } else if (snapshot.matches()) {
-        highest.accumulate(Long.parseLong(snapshot.group(1)));
+        entries.add(
+            TermIndex.valueOf(
+                Long.parseLong(snapshot.group(1)), Long.parseLong(snapshot.group(2))));
       }
     }
-    return highest.get();
+    return entries.last();
   }
 }

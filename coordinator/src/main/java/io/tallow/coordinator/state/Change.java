@@ -45,6 +45,10 @@ public sealed interface Change {
   @Since(4)
   record HistorySkipped(long to) implements Change {}
 
+  /** The last change of a salvage, which is due until the state is of its log's era (S15). */
+  @Since(7)
+  record Salvaged(long era) implements Change {}
+
   @Since(3)
   record StatementTried(StatementKeys.Key key, StatementTry attempt) implements Change {}
 

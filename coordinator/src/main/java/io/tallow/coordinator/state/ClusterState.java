@@ -54,11 +54,12 @@ public final class ClusterState {
       @Since(5) @Nullable List<PendingTables.Pending> pendingTables,
       @Since(5) @Nullable List<MissedCopies.Miss> missedCopies,
       @Since(6) @Nullable ArchiveState archive,
-      @Since(6) @Nullable List<Alert> alerts) {
+      @Since(6) @Nullable List<Alert> alerts,
+      @Since(7) long era) {
     public static final Image EMPTY =
         new Image(
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
-            List.of(), List.of(), null, false, null, null, null, null, null, null, null);
+            List.of(), List.of(), null, false, null, null, null, null, null, null, null, 0);
 
     public Image with(List<Table> otherTables, List<Region> otherRegions) {
       return new Image(
@@ -82,7 +83,8 @@ public final class ClusterState {
           pendingTables,
           missedCopies,
           archive,
-          alerts);
+          alerts,
+          era);
     }
   }
 
@@ -114,6 +116,7 @@ public final class ClusterState {
   private long nodeChanges;
   private int diskChanges;
   private long index;
+  private long era;
   private long nextId;
   private int version;
   private boolean founding;
@@ -125,6 +128,7 @@ public final class ClusterState {
     version = image.version();
     founding = image.founding();
     archive = image.archive();
+    era = image.era();
     statementKeys = new StatementKeys(image.statementKeys());
     spentKeys = new SpentKeys(image.spentKeys());
     sessionLocks = new LockTable(image.sessionLocks());
@@ -166,7 +170,8 @@ public final class ClusterState {
         pendingTables.image(),
         missedCopies.image(),
         archive,
-        catalog.alerts().isEmpty() ? null : List.copyOf(catalog.alerts()));
+        catalog.alerts().isEmpty() ? null : List.copyOf(catalog.alerts()),
+        era);
   }
 
   public void apply(Change change, Observer observer) {
@@ -177,6 +182,15 @@ public final class ClusterState {
   /** Whether it takes no more rows, because another site takes its place (S30). */
   public boolean isHandedOver() {
     return archive != null && archive.refusesWrites();
+  }
+
+  /** That of the last salvage, or 0. */
+  public long era() {
+    return era;
+  }
+
+  void enter(long next) {
+    era = next;
   }
 
   /** How many changes have been applied. It orders commands and catalogs (S2). */

@@ -9,9 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param truncatedFrom the table that was truncated, or 0 if it was dropped
  * @param parked whether its regions are flushed and have no owners, so that they cost only disk
  * @param bytes one copy of its objects; null until it is parked, and if 0.2.0 parked it
+ * @param mayBeUndone an accepted loss may have lost its UNDROP, so it is kept until it is purged
  */
 public record Dropped(
     long atNanos,
     long truncatedFrom,
     boolean parked,
-    @Since(value = 3, hint = true) @Nullable Long bytes) {}
+    @Since(value = 3, hint = true) @Nullable Long bytes,
+    @Since(7) boolean mayBeUndone) {
+  public Dropped inDoubt() {
+    return new Dropped(atNanos, truncatedFrom, parked, bytes, true);
+  }
+}

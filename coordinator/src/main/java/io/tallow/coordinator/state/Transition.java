@@ -46,6 +46,7 @@ final class Transition {
       }
       case Change.BuildReported c -> state.put(c.build());
       case Change.HistorySkipped c -> skip(c.to());
+      case Change.Salvaged c -> state.enter(c.era());
       case Change.VersionRaised c -> state.raiseVersion(c.version(), c.founding());
       case Change.StatementTried c -> state.statementKeys().put(c.key(), c.attempt());
       case Change.StatementKeysAged _ -> state.statementKeys().age();

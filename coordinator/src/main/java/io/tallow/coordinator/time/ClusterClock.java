@@ -39,7 +39,10 @@ public final class ClusterClock {
   private final long lastChangeNanos;
   private ClusterTime time = ClusterTime.UNKNOWN;
   private long readAt;
-  private boolean isStoredTimeLost;
+
+  /** A lone host's time at a salvage, until the regions have told of theirs. */
+  private @Nullable ClusterTime salvaged;
+
   private @Nullable LoneClock lone;
   private long latestOfNodes = Probe.UNKNOWN_TIME;
   private long deletableNanos = Probe.UNKNOWN_TIME;
@@ -98,6 +101,7 @@ public final class ClusterClock {
   /** Until a second host answers, the stored time runs on. It hides rows, and decides no more. */
   private ClusterTime amongHosts(ClusterTime last, long agreed) {
     lone = null;
+    salvaged = null;
     ClusterTime before = last.isKnown() ? last : stored();
     if (before == null) {
       return agreed == Probe.UNKNOWN_TIME ? last : ClusterTime.startingAt(agreed, hasTables());
@@ -124,6 +128,7 @@ public final class ClusterClock {
   }
 
   private ClusterTime goOnFrom(ClusterTime start, long now) {
+    salvaged = null;
     lone = new LoneClock(start.nanos(), now);
     return lone.next(start.until(LoneClock.limitOf(start)), loop.wallNanos(), now);
   }
@@ -139,15 +144,15 @@ public final class ClusterClock {
 
   /** After an accepted loss the regions may have gone by a later time, so it starts from theirs. */
   public void forget() {
-    if (isOnOneHost.get()) {
-      isStoredTimeLost = true;
+    if (isOnOneHost.get() && time().isKnown()) {
+      salvaged = time;
       time = ClusterTime.UNKNOWN;
       lone = null;
     }
   }
 
   private @Nullable ClusterTime stored() {
-    return isStoredTimeLost && !time.isKnown() ? null : stored.get();
+    return salvaged != null ? null : stored.get();
   }
 
   public boolean hasHeardOfRows() {
@@ -160,6 +165,11 @@ public final class ClusterClock {
    */
   public void startFromRows() {
     long wall = loop.wallNanos();
+    if (salvaged != null) {
+      // Rows and changes may have been dated by a clock in doubt, unlike these two times.
+      startFrom(salvaged.movedTo(Math.max(salvaged.nanos(), Math.min(latestOfNodes, wall))));
+      return;
+    }
     long changed = Math.min(lastChangeNanos, wall);
     long otherwise = changed == Probe.UNKNOWN_TIME ? wall : changed;
     long certain = hasHeardOfRows() ? Math.min(latestOfNodes, wall) : otherwise;
@@ -192,13 +202,13 @@ public final class ClusterClock {
   /** Returns the time for the next entry. An entry of a leader that knows none keeps the last. */
   public @Nullable ClusterTime toStore() {
     var _ = time();
-    return time.isKnown() ? time : stored();
+    return time.isKnown() ? time : stored.get();
   }
 
   /** Whether an entry is due for the time's sake alone. */
   public boolean needsStoring() {
     ClusterTime present = toStore();
-    ClusterTime last = stored();
+    ClusterTime last = stored.get();
     return present != null
         && (last == null || Math.abs(present.nanos() - last.nanos()) > STORING_PERIOD.toNanos());
   }
@@ -258,10 +268,11 @@ public final class ClusterClock {
     ClusterTime told = isOnOneHost.get() ? announced : time;
     if (isOnOneHost.get() && !told.isKnown()) {
       // The first time will be no earlier, so the rows that it hides must not show until then.
-      told = ClusterTime.startingAt(Math.min(lastChangeNanos, loop.wallNanos()), true);
+      long least = Math.min(lastChangeNanos, loop.wallNanos());
+      told = salvaged != null ? salvaged : ClusterTime.startingAt(least, true);
     }
     return new Probe.Retention(
-        deletableNanos, isOnOneHost.get(), holds, told.isKnown() ? told : null);
+        deletableNanos, isOnOneHost.get(), holds, told.isKnown() ? told : null, salvaged != null);
   }
 
   /** Hears another host's wall clock, which must have been read just now. */

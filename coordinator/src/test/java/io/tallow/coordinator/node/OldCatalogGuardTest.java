@@ -2,6 +2,7 @@ package io.tallow.coordinator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -21,10 +22,11 @@ import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OldCatalogGuardTest {
   private static final NodeIdentity DISK =
@@ -32,7 +34,7 @@ class OldCatalogGuardTest {
 
   private final World world = new World(1);
   private final Machine machine = world.machine("coordinator");
-  private final List<FetchDuties> skips = new ArrayList<>();
+  private long era;
   private boolean alone = true;
   private int warnings;
   private ClusterState state;
@@ -93,41 +95,44 @@ class OldCatalogGuardTest {
     assertThat(world.await(guard.failure())).hasMessageContaining("older");
   }
 
-  @Test
-  void anOperatorCanAcceptTheLossForOneStart() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAcceptanceLastsUntilItsSalvageHasCommitted(boolean isAlone) throws IOException {
+    alone = isAlone;
     CatalogStamp stamp = stampAfter(10);
-    startWith(9);
-    ask(duties(stamp));
-    world.await(guard.failure());
-    machine.volume().rename(OldCatalogGuard.OUTDATED, OldCatalogGuard.ACCEPTED);
-    startWith(9);
+    var lease = new CoordinatorRequest.AcquireLease(DISK, 0);
+    machine.volume().create(Consensus.ACCEPT_LOSS).close();
+    era = 5;
+    // A start that is refused, or that salvages nothing, may pass the stamp.
+    for (int changes : List.of(9, 12)) {
+      startWith(changes);
+      guard.groupHasRun();
+      assertThat(ask(duties(stamp))).isCompletedExceptionally();
+      assertThat(ask(lease)).isCompletedExceptionally();
+      assertThat(guard.acceptance()).isNotNull();
+      assertThat(guard.confirmed()).isNotDone();
+      assertThat(machine.volume().paths()).contains(Consensus.ACCEPT_LOSS);
+    }
+
+    state.apply(new Change.Salvaged(era), new Observer(_ -> {}, _ -> {}));
+    guard.applied();
+
+    assertThat(ask(lease)).isCompleted();
     assertThat(ask(duties(stamp))).isCompleted();
-    world.runFor(Duration.ofSeconds(1));
-    startWith(9);
+    assertThat(guard.failure()).isNotDone();
+    assertThat(machine.volume().paths()).doesNotContain(Consensus.ACCEPT_LOSS);
+  }
+
+  @Test
+  void anAcceptanceCoversNoLaterLoss() {
+    CatalogStamp stamp = stampAfter(10);
+    era = 5;
+    startWith(8);
+    state.apply(new Change.Salvaged(era), new Observer(_ -> {}, _ -> {}));
+    guard.applied();
+
     assertThat(ask(duties(stamp))).isCompletedExceptionally();
-  }
-
-  @Test
-  void anAcceptanceOutlastsAStartThatSkippedNothing() throws IOException {
-    CatalogStamp stamp = stampAfter(10);
-    machine.volume().create(OldCatalogGuard.ACCEPTED).close();
-    startWith(9);
-
-    startWith(12);
-    assertThat(ask(duties(stamp))).isCompleted();
-    assertThat(skips).hasSize(1);
-  }
-
-  @Test
-  void afterAnAcceptanceLeasesWaitUntilTheLeaderHasAnsweredADisk() throws IOException {
-    machine.volume().create(OldCatalogGuard.ACCEPTED).close();
-    startWith(9);
-    guard.pass(
-        duties(null),
-        () -> CompletableFuture.failedFuture(Leader.notLeader()),
-        (disk, _) -> skips.add(disk));
-
-    assertThat(ask(new CoordinatorRequest.AcquireLease(DISK, 0))).isCompletedExceptionally();
+    assertThat(world.await(guard.failure())).hasMessageContaining("older");
   }
 
   @Test
@@ -135,11 +140,7 @@ class OldCatalogGuardTest {
     alone = false;
     CatalogStamp stamp = stampAfter(10);
     startWith(9);
-    assertThat(
-            guard.pass(
-                duties(stamp),
-                () -> CompletableFuture.failedFuture(Leader.notLeader()),
-                (disk, _) -> skips.add(disk)))
+    assertThat(guard.pass(duties(stamp), () -> CompletableFuture.failedFuture(Leader.notLeader())))
         .isCompletedExceptionally();
     world.runFor(Duration.ofSeconds(1));
     assertThat(guard.failure()).isNotDone();
@@ -170,17 +171,6 @@ class OldCatalogGuardTest {
     assertThat(ask(lease)).isCompleted();
   }
 
-  @Test
-  void aGroupThatAcceptsALossSkipsThoughItsRefusedStartHasPassedTheStamp() throws IOException {
-    alone = false;
-    CatalogStamp stamp = stampAfter(10);
-    machine.volume().create(OldCatalogGuard.ACCEPTED).close();
-    startWith(12);
-
-    assertThat(ask(duties(stamp))).isCompleted();
-    assertThat(skips).hasSize(1);
-  }
-
   private CatalogStamp stampAfter(int changes) {
     startWith(changes);
     return ((DiskDuties) ask(duties(null)).join()).stamp();
@@ -195,6 +185,7 @@ class OldCatalogGuardTest {
             world.random().nextLong(),
             alone,
             () -> state,
+            () -> era,
             () -> CompletableFuture.completedFuture(++warnings));
     guard.start();
     guard.leading(0);
@@ -215,8 +206,7 @@ class OldCatalogGuardTest {
     CompletableFuture<?> answer =
         guard.pass(
             request,
-            () -> CompletableFuture.completedFuture(new DiskDuties(false, List.of(), List.of())),
-            (disk, _) -> skips.add(disk));
+            () -> CompletableFuture.completedFuture(new DiskDuties(false, List.of(), List.of())));
     world.runFor(Duration.ofSeconds(1));
     return answer;
   }

@@ -136,7 +136,8 @@ final class PaperFleet implements Network {
             new LastHandOver(),
             new FaultySteps(),
             () -> {});
-    leader.start(null, Duration.ZERO, new Relocation(config));
+    leader.start(
+        null, Duration.ZERO, new Relocation(config), CompletableFuture.completedFuture(0), null);
     await(new CoordinatorRequest.Register(self));
     addHosts(hostCount);
     tendLogs();

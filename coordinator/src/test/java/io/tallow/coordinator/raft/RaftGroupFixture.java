@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,6 +43,7 @@ final class RaftGroupFixture implements AutoCloseable {
   private volatile Map<Integer, String> sequence;
   volatile boolean arbiterIsApart = true;
   final FaultyLinks links = new FaultyLinks();
+  private final Function<String, Path> folders;
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   RaftGroupFixture(Path folder, int size, int snapshotEntries) throws IOException {
@@ -50,12 +52,28 @@ final class RaftGroupFixture implements AutoCloseable {
 
   RaftGroupFixture(Path folder, int size, int snapshotEntries, Duration leaveOutAfter)
       throws IOException {
+    this(folder::resolve, size, snapshotEntries, leaveOutAfter);
+  }
+
+  /** Gives each member a node's folder around that of its log, as a server does. */
+  static RaftGroupFixture inNodesFolders(Path top, int snapshotEntries) throws IOException {
+    for (String name : List.of("c0", "c1", "c2", RaftConfig.ARBITER)) {
+      Files.createDirectories(top.resolve(name));
+    }
+    return new RaftGroupFixture(
+        name -> top.resolve(name).resolve(name), 3, snapshotEntries, Duration.ofHours(1));
+  }
+
+  private RaftGroupFixture(
+      Function<String, Path> folders, int size, int snapshotEntries, Duration leaveOutAfter)
+      throws IOException {
+    this.folders = folders;
     List<Peer> peers =
         IntStream.range(0, size).mapToObj(i -> new Peer("c" + i, FreePorts.next())).toList();
     for (Peer peer : peers) {
       var config =
           new RaftConfig(
-              peer.name(), peers, folder.resolve(peer.name()), snapshotEntries, leaveOutAfter);
+              peer.name(), peers, folders.apply(peer.name()), snapshotEntries, leaveOutAfter);
       nodes.add(new Node(config, peer));
       nodes.getLast().start();
     }
@@ -70,7 +88,7 @@ final class RaftGroupFixture implements AutoCloseable {
             RaftConfig.ofArbiter(
                 peer.address(),
                 first.members(),
-                first.folder().resolveSibling(peer.name()),
+                folders.apply(peer.name()),
                 first.snapshotEntries()),
             peer));
     nodes.getLast().start();
@@ -306,6 +324,15 @@ final class RaftGroupFixture implements AutoCloseable {
               config.folder(),
               config.snapshotEntries(),
               config.leaveOutAfter());
+    }
+
+    boolean answersForItsEra() {
+      var ask = new RaftRequest.AskEra();
+      return succeeds(peerLoop, () -> network.call(peer.address(), ask, Duration.ofSeconds(5)));
+    }
+
+    long era() {
+      return consensus.era();
     }
 
     boolean isReady() {

@@ -6,6 +6,7 @@ import io.tallow.disk.log.LogStore;
 import io.tallow.disk.log.WriterGate;
 import io.tallow.disk.object.ObjectFolders;
 import io.tallow.disk.upkeep.EarlierBoots;
+import io.tallow.disk.upkeep.RosterFile;
 import io.tallow.disk.upkeep.StampFile;
 import io.tallow.disk.upkeep.Upkeep;
 import io.tallow.disk.upkeep.VoidPacts;
@@ -141,6 +142,7 @@ public final class DiskNode {
     final Upkeep upkeep;
     final Presence presence;
     final Deputy deputy = new Deputy(environment.loop(), environment.network(), coordinator);
+    final RosterFile roster;
     final SyncTimer syncTimer = new SyncTimer(environment);
 
     Service(LogStore logs, ObjectFolders objects) {
@@ -151,6 +153,7 @@ public final class DiskNode {
         pacts = new VoidPacts(environment.loop(), environment.volume());
         withdrawals = new WithdrawalNotes(environment.loop(), environment.volume());
         stamp = new StampFile(environment.loop(), environment.volume());
+        roster = new RosterFile(environment.loop(), environment.volume());
         boots = EarlierBoots.readAndAdd(environment.loop(), environment.volume(), self.bootId());
       } catch (IOException unreadable) {
         throw new CompletionException(unreadable);
@@ -169,7 +172,8 @@ public final class DiskNode {
               gate,
               objects,
               pacts,
-              stamp);
+              stamp,
+              roster);
       this.presence = new Presence(environment.loop(), coordinator, this::state);
     }
 
@@ -250,7 +254,8 @@ public final class DiskNode {
           isFenced,
           logs.leases().stream().map(logs::held).toList(),
           objects.regionIds().stream().map(objects::list).toList(),
-          withdrawals.all());
+          withdrawals.all(),
+          roster.stored());
     }
 
     void requireLogFiles() {

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 
-/** A few numbers and their checksum, in a file that is replaced as a whole. Both methods block. */
+/** A few numbers and their checksum, in a file that is replaced as a whole. Its methods block. */
 record NumbersFile(Volume volume, String path) {
   void write(long... numbers) throws IOException {
     int bytes = numbers.length * Long.BYTES;
@@ -26,6 +26,15 @@ record NumbersFile(Volume volume, String path) {
   }
 
   /** Empty if the file is missing or damaged. */
+  Optional<long[]> readAll() throws IOException {
+    try (Volume.File file = volume.open(path)) {
+      return read(Math.toIntExact(file.size() / Long.BYTES));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** The same for a file of a known length. */
   Optional<long[]> read(int count) throws IOException {
     int bytes = count * Long.BYTES;
     try (Volume.File file = volume.open(path)) {

@@ -60,6 +60,7 @@ public final class Upkeep {
   private final WriterGate gate;
   private final ObjectFolders folders;
   private final StampFile stamp;
+  private final RosterFile roster;
   private final BackgroundBudget budget;
   private final Pins pins;
   private final Stamp heard;
@@ -97,7 +98,8 @@ public final class Upkeep {
       WriterGate gate,
       ObjectFolders folders,
       VoidPacts pacts,
-      StampFile stamp) {
+      StampFile stamp,
+      RosterFile roster) {
     this.loop = environment.loop();
     this.self = self;
     this.coordinator = coordinator;
@@ -106,6 +108,7 @@ public final class Upkeep {
     this.gate = gate;
     this.folders = folders;
     this.stamp = stamp;
+    this.roster = roster;
     this.pins = new Pins(loop, condition);
     this.heard = environment.network().stamp();
     this.reader = new DutiesReader(self.name(), this::fetch);
@@ -273,6 +276,7 @@ public final class Upkeep {
             return;
           }
           tendObjectsAfter(settings.comparisonPeriod());
+          roster.note(duties.stamp(), duties.regions());
           applyRegionDuties(held, fetched, moment, duties);
         });
   }

@@ -93,10 +93,9 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
   /** Tells the clock of the newest row, and of the time by which rows here have expired. */
   void opened() {
     byte[] recorded = region.store().section(Section.EXPIRY_TIME);
-    clock.regionHasSeen(region.store().latestArrival());
-    if (recorded.length != 0) {
-      clock.regionHasSeen(ByteBuffer.wrap(recorded).getLong());
-    }
+    clock.regionHasSeen(
+        recorded.length == 0 ? Probe.UNKNOWN_TIME : ByteBuffer.wrap(recorded).getLong(),
+        region.store().latestArrival());
   }
 
   /** Keeps the rows under a limit that the leader is about to lower. */

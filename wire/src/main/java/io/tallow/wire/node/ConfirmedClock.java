@@ -20,7 +20,8 @@ public final class ConfirmedClock {
   private long readAt;
   private Probe.@Nullable Retention retention;
   private boolean leaderKnowsTime;
-  private long latestInRegions = Probe.UNKNOWN_TIME;
+  private long latestRecorded = Probe.UNKNOWN_TIME;
+  private long latestRow = Probe.UNKNOWN_TIME;
 
   /** What a lone host's leader knows of the time before it has started from the regions' data. */
   private long leastFirstTime = Probe.UNKNOWN_TIME;
@@ -58,9 +59,17 @@ public final class ConfirmedClock {
     lagNanos = isOnOneHost() ? Math.max(0, loop.wallNanos() - told) : 0;
   }
 
-  /** Notes a time that a region's data shows to have come. */
-  public void regionHasSeen(long nanos) {
-    latestInRegions = Math.max(latestInRegions, nanos);
+  /** Notes the time that a region's last flush recorded, and that of its newest row. */
+  public void regionHasSeen(long recordedNanos, long rowNanos) {
+    latestRecorded = Math.max(latestRecorded, recordedNanos);
+    latestRow = Math.max(latestRow, rowNanos);
+  }
+
+  /** A row may have been dated by a clock in doubt, so it counts only where nothing better does. */
+  private long latestInRegions() {
+    return retention != null && retention.isTimeLost()
+        ? latestRecorded
+        : Math.max(latestRecorded, latestRow);
   }
 
   /** Returns the time by which rows are hidden, and writes refused. */
@@ -75,7 +84,7 @@ public final class ConfirmedClock {
   public long reportedNanos() {
     long told = reading.nanosAfter(loop.nanoTime() - readAt);
     return isOnOneHost() && !leaderKnowsTime
-        ? Math.max(told, Math.min(loop.wallNanos(), latestInRegions))
+        ? Math.max(told, Math.min(loop.wallNanos(), latestInRegions()))
         : told;
   }
 

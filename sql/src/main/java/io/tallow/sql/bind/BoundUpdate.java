@@ -126,7 +126,7 @@ public record BoundUpdate(
                         : node)
             : found.node();
     Projection whole =
-        new OrderedLimits(new Projection(rows, Expressions.concat(values, returned))).added();
+        OrderedLimits.added(new Projection(rows, Expressions.concat(values, returned)), ids);
     Projection plain =
         context.matching() == TimeMatching.MICROSECONDS ? subqueries.putInto(whole) : whole;
     List<Expression> all = plain.outputs();

@@ -33,12 +33,12 @@ final class Lookups {
 
   static Vector evaluate(Expression.Lookup lookup, Rows rows) {
     Scratch.work(rows.size());
+    if (lookup.sorted().getFirst().size() == 0) {
+      return Expression.Constant.nullOf(lookup.type()).repeat(rows.size());
+    }
     int[] known = rows instanceof SearchedRows searched ? searched.partnersFor(lookup) : null;
     if (known != null) {
       return valuesAt(lookup, known);
-    }
-    if (lookup.sorted().getFirst().size() == 0) {
-      return Expression.Constant.nullOf(lookup.type()).repeat(rows.size());
     }
     if (lookup.keys().getLast().type().storage() != ValueType.Storage.TEXTS) {
       return valuesAt(lookup, partnersOfNumbers(lookup, rows));

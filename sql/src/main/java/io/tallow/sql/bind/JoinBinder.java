@@ -17,9 +17,9 @@ import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Binds one join of FROM. */
@@ -27,6 +27,7 @@ final class JoinBinder {
   private final Scope scope;
   private final From.Join written;
   private final Relation left;
+  private final Node leftAsGiven;
   private final Relation right;
   private final Clause clause;
   private final List<Expression> conditions = new ArrayList<>();
@@ -36,7 +37,11 @@ final class JoinBinder {
     boolean keepsRight = kind == From.JoinKind.RIGHT || kind == From.JoinKind.FULL;
     this.scope = scope;
     this.written = written;
-    this.left = keepsRight ? left.materialized(scope.ids()) : left;
+    this.left =
+        keepsRight
+            ? left.materialized(scope.ids())
+            : written.asOf() ? left.computed(scope.ids(), value -> !isFixedPlace(value)) : left;
+    this.leftAsGiven = left.node();
     this.right =
         kind == From.JoinKind.LEFT || kind == From.JoinKind.FULL
             ? right.materialized(scope.ids())
@@ -61,6 +66,46 @@ final class JoinBinder {
     }
   }
 
+  /**
+   * A constant that an as-of join could be near to, as in {@code SELECT now() AS time}. It becomes
+   * a column, or ON could not tell it from a constant that only filters the right side.
+   */
+  private static boolean isFixedPlace(Expression value) {
+    return (isTime(value.type()) || isAmount(value.type()))
+        && Label.of(value) == null
+        && !Expressions.reads(value, _ -> true);
+  }
+
+  private static boolean isTime(ValueType type) {
+    return type.isTimestamp() || type == ValueType.DATE || type == ValueType.TIME;
+  }
+
+  private static boolean isAmount(ValueType type) {
+    return type.isNumber() || type == ValueType.INTERVAL;
+  }
+
+  /** Later clauses see those constants again, since gap filling needs its bounds as constants. */
+  private Relation withConstants(Relation joined) {
+    if (!(left.node() instanceof Node.Compute computed) || computed.equals(leftAsGiven)) {
+      return joined;
+    }
+    UnaryOperator<List<Relation.Named>> restore =
+        columns ->
+            columns.stream()
+                .map(each ->
+                    Expressions.reads(each.value(), computed.values()::containsKey)
+                        ? new Relation.Named(
+                            each.name(), Expressions.replace(each.value(), computed.values()))
+                        : each)
+                .toList();
+    return new Relation(
+        joined.node(),
+        restore.apply(joined.columns()),
+        joined.ranges().stream()
+            .map(range -> new Relation.Range(range.name(), restore.apply(range.columns())))
+            .toList());
+  }
+
   private Relation both(List<Relation.Named> columns) {
     Node pairs = Node.Join.of(Node.Kind.INNER, left.node(), right.node(), List.of());
     return new Relation(pairs, columns, Expressions.concat(left.ranges(), right.ranges()));
@@ -76,7 +121,7 @@ final class JoinBinder {
       joined = both(using(written.natural() ? commonNames() : written.using()));
     }
     if (written.asOf()) {
-      return joined.over(asOf());
+      return withConstants(joined.over(asOf()));
     }
     return joined.over(
         switch (written.kind()) {
@@ -138,14 +183,7 @@ final class JoinBinder {
       throw Errors.unsupported("ASOF " + written.kind() + " JOIN");
     }
     Node.Join join = outer(Node.Kind.LEFT, left.node(), right.node());
-    List<Comparison> bounds =
-        conditions.stream()
-            .map(condition -> Comparison.across(condition, Nodes.of(join.right())))
-            .filter(Objects::nonNull)
-            .filter(comparison -> !comparison.isEquality())
-            .map(Comparison::uncut)
-            .toList();
-    Comparison bound = new NearestBound(left, right).among(bounds);
+    Comparison bound = new NearestBound(left, right).in(conditions, Nodes.of(join.right()));
     List<RowOrder> order = List.of(new RowOrder(bound.left(), bound.isBelow(), false));
     if (written.kind() == From.JoinKind.LEFT) {
       return join.nearest(order, null);
@@ -191,10 +229,10 @@ final class JoinBinder {
     Name number = null;
     for (Name name : names.reversed()) {
       ValueType type = take(name, new ArrayList<>(left.columns()), "left").value().type();
-      if (type.isTimestamp() || type == ValueType.DATE || type == ValueType.TIME) {
+      if (isTime(type)) {
         return name;
       }
-      number = number == null && (type.isNumber() || type == ValueType.INTERVAL) ? name : number;
+      number = number == null && isAmount(type) ? name : number;
     }
     if (number == null) {
       throw Errors.syntax("ASOF JOIN needs a time or a number in USING, to be near in");

@@ -1,5 +1,7 @@
 package io.tallow.sql.bind;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
@@ -12,6 +14,7 @@ import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.syntax.Errors;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,15 +32,76 @@ record NearestBound(Relation left, Relation right) {
   private static final Set<Operation> CONVERSIONS =
       Set.of(Operation.CAST, Operation.TO_LOCAL, Operation.FROM_LOCAL);
 
-  /**
-   * The first, unless another closes a range with it. Then the end at the left row counts. In each,
-   * the right row is on the left.
-   */
-  Comparison among(List<Comparison> bounds) {
+  /** Returns it with the right row on its left. */
+  Comparison in(List<Expression> conditions, Predicate<Column> isRight) {
+    List<Comparison> bounds = new ArrayList<>();
+    List<Expression> earlier = new ArrayList<>();
+    for (Expression condition : conditions) {
+      Comparison bound = Comparison.across(condition, isRight);
+      if (bound != null && !bound.isEquality()) {
+        bounds.add(bound.uncut());
+      } else if (bound == null && bounds.isEmpty()) {
+        earlier.add(condition);
+      }
+    }
     if (bounds.isEmpty()) {
       throw Errors.syntax(
           "ASOF JOIN needs an inequality between its sides, as in p.time <= s.time");
     }
+    Comparison lookingBack = constantEnd(earlier, bounds);
+    if (lookingBack != null) {
+      return lookingBack;
+    }
+    Comparison bound = among(bounds);
+    if (earlier.stream().anyMatch(each -> mayBeMeantInstead(each, bound, isRight))) {
+      throw Errors.syntax(
+          "ASOF JOIN needs one side on each end of its first inequality, as in p.time <= s.time");
+    }
+    return bound;
+  }
+
+  /**
+   * In {@code p.time <= now() AND p.time >= f.commissioned}, the join looks back from the constant.
+   * Any other constant is only a limit, and so is this one beside the left row's own time.
+   */
+  private @Nullable Comparison constantEnd(List<Expression> earlier, List<Comparison> bounds) {
+    if (bounds.stream()
+        .anyMatch(each ->
+            each.isBelow()
+                || Expressions.parts(each.right()).stream().anyMatch(this::isRowsTime))) {
+      return null;
+    }
+    return earlier.stream()
+        .map(Comparison::of)
+        .filter(each -> each != null && each.isBelow() && each.right() instanceof Constant)
+        .map(Comparison::uncut)
+        .filter(each ->
+            each.left().type().isTimestamp() && each.left().equals(bounds.getFirst().left()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Whether an earlier condition, such as {@code f.time - p.time >= '0'}, may be the inequality
+   * that was to decide. It is only a limit of the distance if it measures from the bound's own end.
+   */
+  private boolean mayBeMeantInstead(
+      Expression earlier, Comparison bound, Predicate<Column> isRight) {
+    Comparison written =
+        Comparison.of(requireNonNullElse(Expressions.operandOf(Operation.NOT, earlier), earlier));
+    return written != null
+        && !written.isEquality()
+        && Expressions.reads(earlier, limited(bound)::contains)
+        && Expressions.reads(earlier, isRight.negate())
+        && !isAtRowsTime(bound)
+        && !Expressions.contains(earlier, bound.right());
+  }
+
+  /**
+   * The first, unless another closes a range with it. Then the end at the left row counts. In each,
+   * the right row is on the left.
+   */
+  private Comparison among(List<Comparison> bounds) {
     // A bound on a rounded time would leave ties, which one on the time itself does not.
     Comparison first =
         bounds.stream()

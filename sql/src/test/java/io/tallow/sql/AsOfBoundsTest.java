@@ -1,0 +1,71 @@
+package io.tallow.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which inequality of an as-of join decides, where one of its times is a constant. */
+class AsOfBoundsTest {
+  private static final String FARMS =
+      "(VALUES ('marge', now() - INTERVAL '1 day', now())) v (farm, since, checked)";
+
+  private final Client client = new Client();
+
+  @BeforeEach
+  void addRows() {
+    client.backend.add(30, "marge", "t01", 1.0);
+    client.backend.add(20, "marge", "t01", 2.0);
+    client.backend.add(10, "marge", "t01", 3.0);
+    client.backend.add(-10, "marge", "t01", 4.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          (SELECT *, now() AS time FROM FARMS) f ASOF JOIN fleet p ON p.time <= f.time AND p.time >= since @ 3
+          (SELECT *, now() AS time FROM FARMS) f ASOF JOIN fleet p ON p.time BETWEEN since AND f.time @ 3
+          (SELECT *, now() AS time FROM FARMS) f ASOF LEFT JOIN fleet p ON p.time <= f.time @ 3
+          (SELECT *, now() AS time FROM FARMS) f ASOF JOIN fleet p ON p.time > f.time @ 4
+          (SELECT *, now() AS time FROM FARMS) f ASOF JOIN fleet p USING (farm, time) WHERE time = now() @ 3
+          FARMS CROSS JOIN (SELECT now() AS at) t ASOF JOIN fleet p ON p.time <= at AND p.time >= since @ 3
+          (SELECT 2.5 AS kw) f ASOF JOIN fleet p ON power <= kw @ 2
+          FARMS ASOF JOIN fleet p ON p.time <= now() AND p.time >= since @ 3
+          FARMS ASOF JOIN fleet p ON p.time >= since AND p.time <= now() @ 1
+          FARMS ASOF JOIN fleet p ON p.time > '2020-01-01' AND power < 9 AND p.time <= checked @ 3
+          (SELECT since AS time FROM FARMS) f ASOF JOIN fleet p ON p.time <= now() AND p.time >= f.time + INTERVAL '1 s' @ 1
+          FARMS ASOF JOIN fleet p ON checked - p.time < INTERVAL '1 day' AND p.time <= checked @ 3
+          """)
+  void theNearestRowIsFound(String from, String power) {
+    assertThat(client.run("SELECT power FROM " + from.replace("FARMS", FARMS)))
+        .containsExactly(power);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checked - p.time >= INTERVAL '0'", "NOT (p.time > checked)"})
+  void aLimitNeverDecidesInPlaceOfAnEarlierInequality(String first) {
+    assertThat(
+            client.failure(
+                "SELECT power FROM %s ASOF JOIN fleet p ON %s AND p.time > checked - INTERVAL '9 days'"
+                    .formatted(FARMS, first)))
+        .hasMessageContaining("as in p.time <= s.time");
+  }
+
+  @Test
+  void aConstantOfTheLeftSideStillBoundsGapFilling() {
+    assertThat(
+            client.run(
+                """
+                SELECT count(*) FROM (SELECT *, now() - INTERVAL '2 hours' AS since FROM fleet) f
+                ASOF JOIN fleet p ON p.time <= f.time WHERE f.time >= since AND f.time < now()
+                GROUP BY time_bucket_gapfill('1 hour', f.time)\
+                """))
+        .containsExactly("null", "3");
+  }
+}

@@ -12,6 +12,6 @@ final class ForwardingBackendTest {
     assertThat(BlockBackend.class.getMethods())
         .filteredOn(Method::isDefault)
         .extracting(Method::getName)
-        .containsExactlyInAnyOrder("presentVersionOf", "expiryOf", "mayHideRows");
+        .containsExactlyInAnyOrder("presentVersionOf", "expiryOf", "mayHideRows", "databaseOf");
   }
 }

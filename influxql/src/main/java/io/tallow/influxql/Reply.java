@@ -138,7 +138,7 @@ public final class Reply {
     }
     Statement statement = statements.next();
     encoder.beginStatement();
-    mayShowError = encoder.showsErrors();
+    mayShowError = encoder.showsErrors() && !request.overlooksErrors();
     return switch (statement) {
       case Statement.Select select ->
           run((tables, scope) -> Translation.of(select, tables, scope, kept));

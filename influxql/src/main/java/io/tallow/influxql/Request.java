@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters a JSON object
  * @param epochNanos the unit in which times are counted, or 0 for RFC 3339
  * @param chunkRows the most rows in a chunk, or 0 for one document
+ * @param accept the Accept header, which InfluxDB heeds only if it is exactly one media type
  */
 public record Request(
     String text,
@@ -22,7 +23,7 @@ public record Request(
     @Nullable String policy,
     long epochNanos,
     long chunkRows,
-    boolean wantsCsv) {
+    @Nullable String accept) {
   private static final long USUAL_CHUNK_ROWS = 10_000;
 
   /**
@@ -43,7 +44,7 @@ public record Request(
         parameters.apply("rp"),
         unitOf(parameters.apply("epoch")),
         "true".equals(parameters.apply("chunked")) ? chunkRows : 0,
-        accept != null && (accept.startsWith("application/csv") || accept.startsWith("text/csv")));
+        accept);
   }
 
   /** InfluxDB takes any other word for nanoseconds, and some clients count on that. */
@@ -60,6 +61,16 @@ public record Request(
   }
 
   SeriesEncoder encoder() {
-    return wantsCsv ? new CsvSeries(epochNanos) : new JsonSeries(epochNanos, chunkRows);
+    return "application/csv".equals(accept) || "text/csv".equals(accept)
+        ? new CsvSeries(epochNanos)
+        : new JsonSeries(epochNanos, chunkRows);
+  }
+
+  /**
+   * InfluxDB's Python client asks for MessagePack, and when it gets chunks of JSON it takes a
+   * statement's error for the end of the rows. For it, an error must fail the whole request.
+   */
+  boolean overlooksErrors() {
+    return chunkRows > 0 && "application/x-msgpack".equals(accept);
   }
 }

@@ -166,7 +166,7 @@ final class TextClient {
    * killed.
    */
   CompletableFuture<Answer> influxQl(String database, String statement) {
-    var request = new Request(statement, null, database, null, 1, 0, false);
+    var request = new Request(statement, null, database, null, 1, 0, null);
     return send(router ->
         frontOf(router)
             .backends()

@@ -38,17 +38,31 @@ class AgainstInfluxDbTest {
     ours = new InfluxQl(cluster.client(), "farms");
     theirs = new InfluxQl(reference.client, "farms");
     ours.client().execute(null, "CREATE DATABASE farms WITH (regions = 4)");
-    theirs.send("CREATE DATABASE farms", "").orThrow();
-    ours.client().execute(null, "CREATE DATABASE \"kept/raw\"");
-    ours.send("CREATE DATABASE kept", "").orThrow();
-    theirs.send("CREATE DATABASE kept", "").orThrow();
-    theirs.send("CREATE RETENTION POLICY raw ON kept DURATION 0s REPLICATION 1", "").orThrow();
+    createWithPolicy("farms");
+    createWithPolicy("kept");
+    createWithPolicy("odd");
     for (TallowClient client : List.of(ours.client(), theirs.client())) {
       client.store("farms", Farms.lines());
       client.store("kept", "m,k=a v=1 1000\nm,k=b\\,c v=2 2000");
-      byte[] raw = "m,k=a v=10 1500\nother,j=x w=1i 1".getBytes(UTF_8);
-      TallowClient.retrying(() -> client.post("/write?db=kept&rp=raw", raw)).orThrow();
+      client.store("odd", "odd,k=a\\ b v=1\nodd,k=a!b v=1\nodd,k=a,l=1 v=1\nodd,k1=a v=1");
+      storeInPolicy(client, "farms", Farms.lines(2));
+      storeInPolicy(client, "kept", "m,k=a v=10,r=1 1500\nother,j=x w=1i 1");
     }
+  }
+
+  private static void createWithPolicy(String database) throws IOException {
+    ours.send("CREATE DATABASE " + database, "").orThrow();
+    ours.client().execute(null, "CREATE DATABASE \"" + database + "/raw\"");
+    theirs.send("CREATE DATABASE " + database, "").orThrow();
+    theirs
+        .send("CREATE RETENTION POLICY raw ON " + database + " DURATION 0s REPLICATION 1", "")
+        .orThrow();
+  }
+
+  private static void storeInPolicy(TallowClient client, String database, String lines)
+      throws IOException {
+    TallowClient.retrying(() -> client.post("/write?rp=raw&db=" + database, lines.getBytes(UTF_8)))
+        .orThrow();
   }
 
   @AfterAll
@@ -66,6 +80,35 @@ class AgainstInfluxDbTest {
     assertThat(compare(Stream.generate(statements::next).limit(count).toList()))
         .as("answers with rows")
         .isGreaterThan(count * 3 / 4);
+  }
+
+  @Test
+  void randomPoliciesAndOptionsGetTheSameAnswers() throws IOException {
+    var statements = new RandomStatements(Long.getLong("tallow.seed", 1) + 1);
+    var requests = new RandomRequests(Long.getLong("tallow.seed", 1));
+    int count = Integer.getInteger("tallow.queries", 2500) / 8;
+    assertThat(
+            compareAll(Stream.generate(() -> requests.of(statements.next())).limit(count).toList()))
+        .as("answers with rows")
+        .isGreaterThan(count * 3 / 4);
+  }
+
+  @Test
+  void aDatabaseIsDroppedWithItsPolicies() throws IOException {
+    createWithPolicy("gone");
+    createWithPolicy("gone2");
+    for (InfluxQl server : List.of(ours, theirs)) {
+      storeInPolicy(server.client(), "gone", "m v=1 1");
+      storeInPolicy(server.client(), "gone2", "m v=1 1");
+      server.send("DROP DATABASE gone; CREATE DATABASE gone", "").orThrow();
+    }
+    assertThat(
+            compare(
+                List.of(
+                    "SHOW RETENTION POLICIES ON gone",
+                    "SHOW SERIES ON gone",
+                    "SELECT v FROM gone2.raw.m")))
+        .isEqualTo(2);
   }
 
   @Test
@@ -132,7 +175,8 @@ class AgainstInfluxDbTest {
   @Test
   void parametersAndPoliciesAreTheSame() throws IOException {
     String parameters =
-        "&params=" + InfluxQl.encoded("{\"t\":\"t1\",\"p\":1500.5,\"n\":3,\"ok\":true}");
+        "&params="
+            + InfluxQl.encoded("{\"t\":\"t1\",\"p\":1500.5,\"n\":3,\"ok\":true,\"unused\":[null]}");
     String statement =
         "SELECT meter * $n FROM turbines WHERE turbine = $t AND power > $p AND ok = $ok";
     assertThat(ours.send(statement, parameters).text())
@@ -147,6 +191,10 @@ class AgainstInfluxDbTest {
             "SHOW TAG VALUES ON kept WITH KEY =~ /./",
             "SHOW TAG KEYS ON kept FROM other",
             "SHOW SERIES ON kept",
+            "SHOW SERIES ON odd",
+            "SHOW FIELD KEYS ON kept",
+            "SHOW FIELD KEYS ON kept FROM raw.m",
+            "SHOW MEASUREMENTS ON kept WHERE j = 'x' OR k != 'a'",
             "SHOW RETENTION POLICIES ON kept")) {
       assertThat(ours.ask(each)).as(each).isEqualTo(theirs.ask(each));
     }
@@ -164,12 +212,16 @@ class AgainstInfluxDbTest {
 
   /** Gives the number of answers that have rows. */
   private static int compare(List<String> statements) throws IOException {
+    return compareAll(statements.stream().map(RandomRequests::plain).toList());
+  }
+
+  private static int compareAll(List<RandomRequests.Sent> requests) throws IOException {
     List<String> differences = new ArrayList<>();
     int withRows = 0;
-    for (String statement : statements) {
-      JsonNode expected = theirs.ask(statement);
-      JsonNode actual = ours.ask(statement);
-      if (statement.contains("integral")) {
+    for (RandomRequests.Sent request : requests) {
+      JsonNode expected = request.to(theirs.client());
+      JsonNode actual = request.to(ours.client());
+      if (request.statement().contains("integral")) {
         // InfluxDB gives the last bucket of each series after all others, in no fixed order.
         inOrder(expected);
         inOrder(actual);
@@ -177,7 +229,7 @@ class AgainstInfluxDbTest {
       withRows += expected.at("/results/0/series").isEmpty() ? 0 : 1;
       String difference = firstDifference(expected, actual, "");
       if (difference != null) {
-        differences.add("\n" + statement + "\n    " + difference);
+        differences.add("\n" + request + "\n    " + difference);
       }
     }
     assertThat(String.join("", differences)).as("%d differences", differences.size()).isEmpty();

@@ -14,7 +14,12 @@ final class Farms {
   private Farms() {}
 
   static String lines() {
-    Random random = new Random(1);
+    return lines(1);
+  }
+
+  /** Another seed gives the same series other values. */
+  static String lines(long seed) {
+    Random random = new Random(seed);
     StringBuilder lines = new StringBuilder();
     for (int turbine = 1; turbine <= 7; turbine++) {
       String tags =

@@ -1,5 +1,6 @@
 package io.tallow.acceptance.influxql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.check.cluster.ClusterShape;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What InfluxDB cannot be asked: the listed differences, the refusals, and tables made by SQL. */
@@ -43,6 +45,10 @@ class OwnAnswersTest {
         m,k=b v=10,n=-3i 0
         m,k=c v=20 90000000000
         """);
+    client.store("own", "n,k=a v=16 0");
+    client.execute(null, "CREATE DATABASE \"own/raw\"");
+    client.store("own/raw", "m,k=raw v=1 0");
+    client.execute("own", "CREATE TABLE dated (ts TIMESTAMPTZ, v FLOAT8, PRIMARY KEY (ts))");
     client.execute("own", "CREATE VIEW shown AS SELECT * FROM m");
     client.execute("own", "CREATE TABLE assets (k TEXT PRIMARY KEY, rated BIGINT)");
     client.store("own", Farms.lines());
@@ -75,6 +81,15 @@ class OwnAnswersTest {
           SELECT derivative(max(v)) FROM m WHERE k = 'a' AND time < 40s GROUP BY time(10s) | [[10,2],[30,2]]
           SELECT max(u), min(u), first(u), count(u) FROM m WHERE u > -1 | [[0,18446744073709551615,4,5,3]]
           SELECT non_negative_difference(u) FROM m | [[10,18446744073709551610]]
+          SELECT sum(x) FROM (SELECT max(v) AS x FROM m GROUP BY time(20s)) WHERE time >= 5s AND time < 40s | [[5,10]]
+          SELECT count(x) FROM (SELECT sqrt(v - 5) AS x FROM m) | [[0,3]]
+          SELECT count(v) FROM (SELECT power AS v, maker FROM turbines WHERE turbine = 't2' LIMIT 3) WHERE maker = '' | [[0,3]]
+          SELECT v FROM m WHERE k = 'a' OFFSET 1 | [[10,3],[30,7]]
+          SELECT top(v, 3) FROM m WHERE k = 'a' LIMIT 1 | [[0,1]]
+          SELECT last(v), k FROM m WHERE k = 'c' AND time >= 0 AND time < 120s GROUP BY time(60s), k | [[0,null,"c"],[60,20,"c"]]
+          SHOW SERIES FROM m WHERE k != absent LIMIT 1 | [["m,k=a"]]
+          SHOW SERIES FROM raw.m | [["m,k=raw"]]
+          SHOW MEASUREMENTS WHERE v > 15 AND k != 'raw' AND time < 100s | [["n"]]
           SHOW TAG VALUES FROM m WITH KEY = k WHERE time > 60s | [["k","c"]]
           SHOW MEASUREMENTS WITH MEASUREMENT =~ /^(m$)/ | [["m"]]
           """)
@@ -101,6 +116,12 @@ class OwnAnswersTest {
           SELECT v FROM m WHERE (k = 'a' AND time < 5s) OR (k = 'b' AND time > 20s) | OR between bounds on time
           SELECT v FROM shown | is a view
           SELECT rated FROM assets | is a table without a time
+          SELECT v FROM dated WHERE ts > '2023-03-24' | "ts" is the time of "dated"
+          SELECT ts, v FROM m, dated | "ts" is the time of "dated"
+          SELECT max(v) FROM (SELECT v FROM dated) GROUP BY ts | "ts" is the time of "dated"
+          SHOW SERIES FROM dated WHERE ts > 0 | "ts" is the time of "dated"
+          SELECT count(_name) FROM m | _name outside WHERE
+          SHOW TAG KEYS WHERE _tagKey = 'k' | _tagKey
           SELECT u + 1 FROM m | out of range
           CREATE DATABASE never; DROP SERIES FROM m | DROP SERIES is not supported
           """)
@@ -124,6 +145,30 @@ class OwnAnswersTest {
         new InfluxQl(client.withHeader("Accept", "text/csv"), "own")
             .send("SELECT v FROM shown", "");
     assertThat(csv.status()).isEqualTo(400);
+  }
+
+  @Test
+  void aKeptPlanRefusesTheTimeColumnsOwnNameToo() throws IOException {
+    assertThat(own.error("SELECT max(v) FROM dated WHERE v > 0")).isEmpty();
+    assertThat(own.error("SELECT max(v) FROM dated WHERE ts > 0")).contains("calls time");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--cut\r\nContent-Disposition: form-data; name=q\r\n\r\nCREATE DATABASE never",
+        "--cut\r\nContent-Disposition: form-data; name=q\r\n\r\nCREATE DATABASE never\r\n--cu",
+        "--cut\r\nContent-Disposition: form-data\r\n\r\nCREATE DATABASE never\r\n--cut--\r\n",
+        "q=CREATE+DATABASE+never"
+      })
+  void aBrokenMultipartFormRunsNothing(String body) throws IOException {
+    Reply reply =
+        client
+            .withHeader("Content-Type", "multipart/form-data; boundary=cut")
+            .post("/query", body.getBytes(UTF_8));
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(own.values("SHOW DATABASES")).doesNotContain("never");
   }
 
   @Test

@@ -36,14 +36,14 @@ final class RandomStatements {
 
   private String fresh() {
     descending = chance(6);
-    return switch (random.nextInt(20)) {
+    return switch (random.nextInt(21)) {
       case 0, 1, 2 -> raw();
       case 3, 4, 5, 6, 7 -> aggregates();
       case 8, 9, 10 -> selector();
       case 11, 12, 13 -> transformedBuckets();
       case 14 -> transformedRows();
       case 15, 16, 17 -> nested();
-      case 18 -> show();
+      case 18, 19 -> show();
       default -> chance(2) ? integral() : distinct();
     };
   }
@@ -207,7 +207,9 @@ final class RandomStatements {
         switch (random.nextInt(6)) {
           case 0 ->
               "SELECT %s AS v, turbine FROM turbines%s"
-                  .formatted(math(() -> any("power", "wind")), own);
+                  // InfluxDB passes on the root of a negative number, which spoils all sums.
+                  .formatted(
+                      math(() -> any("power", "wind")).replace("sqrt(power)", "sqrt(wind)"), own);
           case 1 ->
               "SELECT %s AS v FROM turbines%s GROUP BY turbine"
                   .formatted(transformation(number()), own);
@@ -252,14 +254,16 @@ final class RandomStatements {
   private String show() {
     String from = maybe(2, " FROM " + any("turbines", "/s$/", "masts, grid", "absent"));
     String where = maybe(2, " WHERE " + onTags());
-    String slice = maybe(3, " LIMIT " + (1 + random.nextInt(4)) + maybe(2, " OFFSET 1"));
+    String slice =
+        maybe(5, " ORDER BY " + any("ASC", "DESC", "time DESC"))
+            + maybe(3, " LIMIT " + (1 + random.nextInt(4)) + maybe(2, " OFFSET 1"));
     return switch (random.nextInt(5)) {
       case 0 ->
           "SHOW MEASUREMENTS"
               + maybe(2, " WITH MEASUREMENT " + any("=~ /r/", "= masts"))
-              + maybe(2, " WHERE " + any("farm = 'south'", "turbine =~ /t/"))
+              + (chance(5) ? "" : " WHERE " + onMeasurements(2))
               + slice;
-      case 1 -> "SHOW TAG KEYS" + from + where + slice;
+      case 1 -> "SHOW TAG KEYS" + from + where + slice + maybe(5, " SLIMIT 1");
       case 2 -> "SHOW FIELD KEYS" + from + slice;
       case 3 -> "SHOW SERIES" + from + where + slice;
       default ->
@@ -270,6 +274,27 @@ final class RandomStatements {
                   where,
                   slice);
     };
+  }
+
+  private String onMeasurements(int depth) {
+    if (depth > 0 && chance(2)) {
+      return "("
+          + onMeasurements(depth - 1)
+          + any(" AND ", " OR ")
+          + onMeasurements(depth - 1)
+          + ")";
+    }
+    return chance(2)
+        ? onTags()
+        : any("farm", "mast", "maker", "_name", "absent")
+            + any(
+                " = 'south'",
+                " != 'south'",
+                " != 'm1'",
+                " != 'grid'",
+                " != ''",
+                " =~ //",
+                " !~ /^$/");
   }
 
   private String from(boolean maySharetimes) {
@@ -304,11 +329,70 @@ final class RandomStatements {
   }
 
   private String condition() {
-    Supplier<String> one = () -> chance(3) ? onFields() : onTags();
+    Supplier<String> one = () -> chance(3) ? onFields() : chance(3) ? onOddNames() : onTags();
     return chance(3) ? one.get() + any(" AND ", " OR ") + one.get() : one.get();
   }
 
+  /** Names that were never written, casts that do not fit, and values in the wrong quotes. */
+  private String onOddNames() {
+    String left =
+        any(
+            "absent",
+            "absent::field",
+            "absent::tag",
+            "absent::string",
+            "maker",
+            "maker::field",
+            "note",
+            "note::tag",
+            "_name");
+    return left
+        + (chance(3)
+            ? any(" =~ ", " !~ ") + any("/.*/", "/^$/", "/^(acme|)$/", "/s$/", pattern())
+            : any(" = ", " != ")
+                + any(
+                    "''",
+                    "'acme'",
+                    "'turbines'",
+                    "1",
+                    "\"acme\"",
+                    "absent::field",
+                    "maker",
+                    "farm",
+                    "note"));
+  }
+
+  /** A hyphen after a class is itself, and begins no range. */
+  private String pattern() {
+    String members = "";
+    for (int count = 1 + random.nextInt(2); count > 0; count--) {
+      members +=
+          any(
+                  "\\s",
+                  "\\w",
+                  "\\d",
+                  "\\S",
+                  "\\W",
+                  "[:space:]",
+                  "[:upper:]",
+                  "[:alpha:]",
+                  "[:^lower:]")
+              + any("", "", "-_", "-.", "-z", "--9", "b-f", "é");
+    }
+    return "/%s%s[%s%s%s]%s/"
+        .formatted(
+            maybe(6, "(?i)"),
+            any("", "^", "t"),
+            maybe(3, "^"),
+            members,
+            maybe(8, "-"),
+            any("", "$", "+$"));
+  }
+
   private String onTags() {
+    if (chance(6)) {
+      return any("turbine", "farm", "maker") + any(" =~ ", " !~ ") + pattern();
+    }
     return any(
         "turbine = 't" + random.nextInt(8) + "'",
         "\"farm\"::tag = 'east'",

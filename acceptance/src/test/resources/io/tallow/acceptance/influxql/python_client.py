@@ -2,6 +2,7 @@
 import sys
 
 from influxdb import DataFrameClient, InfluxDBClient
+from influxdb.exceptions import InfluxDBClientError
 
 port, panel = int(sys.argv[1]), sys.argv[2]
 client = InfluxDBClient("127.0.0.1", port, "any", "none", "farms")
@@ -27,3 +28,11 @@ print(frames.query("SELECT power, note FROM turbines WHERE turbine = 't1'")["tur
 plain = InfluxDBClient("127.0.0.1", port, "any", "none", "farms", headers={"Accept": "application/json"})
 for chunk in plain.query("SELECT hub FROM masts GROUP BY farm", chunked=True, chunk_size=40):
     show(chunk)
+
+zipping = InfluxDBClient("127.0.0.1", port, "any", "none", "farms", gzip=True)
+zipping.create_database("farms")
+show(zipping.query(panel))
+try:
+    print([list(chunk) for chunk in client.query("SELECT hub FROM absent..masts", chunked=True)])
+except InfluxDBClientError as refusal:
+    print("database not found" in str(refusal))

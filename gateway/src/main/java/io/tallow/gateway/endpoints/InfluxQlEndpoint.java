@@ -3,12 +3,10 @@ package io.tallow.gateway.endpoints;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
 import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.HttpRefusal;
-import io.tallow.gateway.http.HttpServer;
 import io.tallow.gateway.http.Response;
 import io.tallow.gateway.query.Backends;
 import io.tallow.gateway.routing.Router;
@@ -17,6 +15,7 @@ import io.tallow.influxql.Databases;
 import io.tallow.influxql.InfluxQl;
 import io.tallow.influxql.Reply;
 import io.tallow.influxql.Request;
+import io.tallow.influxql.plan.Scope;
 import io.tallow.influxql.syntax.Statement.ChangeDatabase;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
@@ -27,12 +26,14 @@ import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Backend.Access;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.run.Draining;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** InfluxDB's {@code /query}. A request is one statement to the door, the limits and cancels. */
 public final class InfluxQlEndpoint {
@@ -63,14 +64,7 @@ public final class InfluxQlEndpoint {
   }
 
   private CompletableFuture<Response> answer(HttpCall call, boolean posted) {
-    if (call.header("Content-Encoding") != null) {
-      throw HttpRefusal.unsupportedMedia("a statement cannot be compressed");
-    }
-    Map<String, List<String>> form =
-        call.body().length() == 0
-            ? Map.of()
-            : HttpServer.parametersOf(new QueryStringDecoder(call.text(), false));
-    Request request = Request.of(name -> parameter(call, form, name), call.header("Accept"));
+    Request request = Request.of(Forms.parametersOf(call), call.header("Accept"));
     Backend backend = backends.of(call.principal());
     backend.begin(request.database(), request.text(), Duration.ZERO);
     call.atEnd(backend::close);
@@ -98,13 +92,6 @@ public final class InfluxQlEndpoint {
         .exceptionallyCompose(failure ->
             failedFuture(
                 databases.hasChanged ? failure : HttpRefusal.safeToRepeat(failure, false)));
-  }
-
-  /** A form comes before the URL. */
-  private static @Nullable String parameter(
-      HttpCall call, Map<String, List<String>> form, String name) {
-    List<String> values = form.get(name);
-    return values == null || values.getFirst().isEmpty() ? call.parameter(name) : values.getFirst();
   }
 
   private final class ClientsDatabases implements Databases {
@@ -165,12 +152,29 @@ public final class InfluxQlEndpoint {
       }
       principal.require(change.name(), Access.OWN);
       hasChanged = true;
-      backend.recordAs(List.of(change.text()));
-      return backend.changeSchema(
-          change.drops()
-              ? new SchemaChange.DropDatabase(change.name(), true)
-              : new SchemaChange.CreateDatabase(change.name(), Database.Options.DEFAULT, true),
-          null);
+      return change.drops()
+          ? names().thenCompose(names -> drop(change, names))
+          : record(
+              change,
+              new SchemaChange.CreateDatabase(change.name(), Database.Options.DEFAULT, true));
+    }
+
+    /** The database goes after its policies, so that a drop which was cut short still shows. */
+    private CompletableFuture<?> drop(ChangeDatabase change, List<String> names) {
+      Iterator<String> rest =
+          Stream.concat(
+                  names.stream().filter(name -> Scope.isPolicy(name, change.name())),
+                  Stream.of(change.name()))
+              .toList()
+              .iterator();
+      return Draining.until(() ->
+          record(change, new SchemaChange.DropDatabase(rest.next(), true))
+              .thenApply(_ -> !rest.hasNext()));
+    }
+
+    private CompletableFuture<?> record(ChangeDatabase statement, SchemaChange change) {
+      backend.recordAs(List.of(statement.text()));
+      return backend.changeSchema(change, null);
     }
   }
 }

@@ -15,19 +15,32 @@ import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Translates WHERE, once its bounds on time have been taken out. A missing tag is the empty text. A
- * comparison with a missing field, or of unlike types, is false.
+ * Translates WHERE, once its bounds on time have been taken out. A name that no measurement has is
+ * a missing tag. A missing tag is the empty text beside a literal or a pattern, and anywhere in a
+ * subquery's rows. Beside another name of a measurement it equals nothing. A comparison with a
+ * missing field, or of unlike types, is false.
  */
 final class Conditions {
+  /** Stands for the measurement's name. */
+  static final String NAME = "_name";
+
   private static final Constant EMPTY = Constant.of("");
 
   private final Function<Expr.Ref, Expression> columns;
+  private final @Nullable String measurement;
   private final Scalars scalars = new Scalars(this::leaf, true);
 
-  Conditions(Function<Expr.Ref, Expression> columns) {
+  /** The measurement's name is null for the rows of a subquery. */
+  Conditions(Function<Expr.Ref, Expression> columns, @Nullable String measurement) {
     this.columns = columns;
+    this.measurement = measurement;
+  }
+
+  static boolean isTag(Expr side) {
+    return side instanceof Expr.Ref(_, Type type) && (type == Type.TAG || type == Type.ANY);
   }
 
   /** InfluxQL has no NOT, so a null may stand for false. */
@@ -61,17 +74,23 @@ final class Conditions {
     return columns.apply(ref);
   }
 
-  /** A name that no measurement has is taken for a tag. */
-  private Expression side(Expr side) {
-    if (side instanceof Expr.Ref ref && (ref.type() == Type.TAG || ref.type() == Type.ANY)) {
-      return Build.orElse(leaf(new Expr.Ref(ref.name(), Type.TAG)), EMPTY);
-    }
-    return Build.bounded(scalars.of(side));
+  /** A missing tag is null. */
+  private Expression value(Expr side) {
+    return isTag(side)
+        ? leaf(new Expr.Ref(((Expr.Ref) side).name(), Type.TAG))
+        : Build.bounded(scalars.of(side));
   }
 
   /** Storage nodes find series by a bare tag. It will do wherever the empty text cannot match. */
   private Expression bare(Expr side) {
-    return side instanceof Expr.Ref ref && ref.type() == Type.TAG ? leaf(ref) : side(side);
+    return measurement != null && side instanceof Expr.Ref ref && ref.name().equals(NAME)
+        ? Constant.of(measurement)
+        : value(side);
+  }
+
+  /** A missing tag is the empty text. */
+  private Expression side(Expr side) {
+    return isTag(side) ? Build.orElse(bare(side), EMPTY) : bare(side);
   }
 
   private Expression match(Expr left, Expr.Regex regex, boolean negated) {
@@ -87,9 +106,17 @@ final class Conditions {
   }
 
   private Expression compare(Operator operator, Expr left, Expr right) {
+    if (measurement != null && !(right instanceof Expr.Literal)) {
+      return operator == Operator.NOT_EQUAL && isTag(left) && isTag(right)
+          ? test(Operation.NOT, Build.orElse(compare(Operator.EQUAL, left, right), Constant.FALSE))
+          : compare(operator, value(left), value(right));
+    }
     Expression y = side(right);
     boolean findsSeries = operator == Operator.EQUAL && y instanceof Constant && !y.equals(EMPTY);
-    Expression x = findsSeries ? bare(left) : side(left);
+    return compare(operator, findsSeries ? bare(left) : side(left), y);
+  }
+
+  private static Expression compare(Operator operator, Expression x, Expression y) {
     Operation operation = Operation.valueOf(operator.name());
     if (x.type().isNumber() && y.type().isNumber()) {
       // An integer may be negative, and an unsigned one too large for an integer.

@@ -183,7 +183,10 @@ record Filling(ColumnIds ids, Fill fill, boolean descending) {
       Expression value = rows.value(column);
       if (fill.kind() == Fill.Kind.PREVIOUS) {
         values.put(column, window.carried(value));
-      } else if (Calls.typeOf(column).isNumber()) {
+      } else if (column instanceof Expr.Ref
+          // A name that no measurement has is filled, but a call over it is not.
+          ? value.type().isNumber()
+          : Calls.typeOf(column).isNumber()) {
         values.put(column, Build.orElse(value, number(value.type())));
       }
     }

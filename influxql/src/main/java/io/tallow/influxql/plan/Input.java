@@ -11,6 +11,9 @@ sealed interface Input permits Measurement, Selection {
   /** Gives ANY for a name that it lacks. */
   Type typeOf(String name);
 
+  /** Refuses a name that is no field or tag, if it must not pass for a missing one. */
+  void checkUnknown(String name);
+
   /** Adds what a wildcard stands for. */
   void addColumns(Map<String, Type> fields, Set<String> tags);
 

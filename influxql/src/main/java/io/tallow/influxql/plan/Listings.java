@@ -33,10 +33,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Plans SHOW. What the catalog does not say comes from a scan for the distinct tags of series. */
 final class Listings {
   private static final Expr EVERY_NAME = new Expr.Regex("");
+
+  /** Sorts before every other character. */
+  private static final String LEAST = "\0";
 
   private final Statement.Show show;
   private final Measurements measurements;
@@ -93,7 +97,11 @@ final class Listings {
     for (Statement.Measurements source : sources) {
       String database = source.database() == null ? show.database() : source.database();
       var named = new Statement.Measurements(database, source.policy(), source.name());
-      for (TableSchema table : measurements.findInAnyPolicy(named)) {
+      List<TableSchema> tables =
+          show.listing() == Listing.FIELD_KEYS
+              ? measurements.find(named)
+              : measurements.findInAnyPolicy(named);
+      for (TableSchema table : tables) {
         // The coordinator has confirmed the tables that a pattern finds, so no region need.
         boolean isConfirmed = !readsRows() && source.name() instanceof Expr.Regex;
         found
@@ -132,10 +140,27 @@ final class Listings {
     }
     List<String> keys = List.copyOf(show.listing() == Listing.TAG_VALUES ? chosen(tags) : tags);
     return switch (show.listing()) {
-      case MEASUREMENTS -> distinct(tables, List.of(), _ -> List.of(Constant.of(name)));
-      case SERIES -> distinct(tables, keys, values -> List.of(seriesKey(name, keys, values)));
+      case MEASUREMENTS -> nameIfPassing(name, tables);
+      case SERIES ->
+          distinct(
+              tables,
+              keys,
+              values -> List.of(seriesOrder(keys, values), seriesKey(name, keys, values)));
       default -> eachKey(name, tables, keys);
     };
+  }
+
+  private Plan nameIfPassing(String name, List<Measurement> tables) {
+    ColumnIds ids = new ColumnIds();
+    var tests =
+        new MeasurementTests(ids, tables, (table, test) -> rows(table, table.read(ids), test));
+    Projection passing = new Projection(tests.passing(where.rest()), List.of(Constant.of(name)));
+    return new Staging(scope.limits(), true, ids).planRewritten(passing);
+  }
+
+  private Node rows(Measurement measurement, Measurement.Reading table, @Nullable Expr test) {
+    return table.where(
+        where.range(), test == null ? null : lenient(measurement.typed(test, _ -> {})));
   }
 
   private Plan eachKey(String name, List<Measurement> tables, List<String> keys) {
@@ -170,7 +195,10 @@ final class Listings {
     return chosen;
   }
 
-  /** One text for each distinct value of some tags among the rows that WHERE leaves, sorted. */
+  /**
+   * One text for each distinct value of some tags among the rows that WHERE leaves. It is the last
+   * of those that the function gives, all of which sort it.
+   */
   private Plan distinct(
       List<Measurement> tables,
       List<String> tags,
@@ -180,9 +208,7 @@ final class Listings {
     for (Measurement measurement : tables) {
       Costs.columns(1L + tags.size());
       Measurement.Reading table = measurement.read(ids);
-      Node rows =
-          table.where(
-              where.range(), where.rest() == null ? null : typed(where.rest(), measurement));
+      Node rows = rows(measurement, table, where.rest());
       Rows all = new Rows(rows, Map.of(), Constant.TRUE, Map.of(), List.of());
       Grouping groups = new Grouping(ids, all, Constant.TRUE);
       List<Expression> keys = new ArrayList<>();
@@ -202,29 +228,37 @@ final class Listings {
               List.copyOf(columns));
     }
     Node sorted = new Node.Top(one.input(), Build.by(one.outputs(), false), 0, 0, Node.NO_LIMIT);
-    return new Staging(scope.limits(), true, ids).planRewritten(one.over(sorted));
+    return new Staging(scope.limits(), true, ids)
+        .planRewritten(new Projection(sorted, List.of(one.outputs().getLast())));
   }
 
   /**
-   * In SHOW, {@code _name} is the measurement's name. InfluxDB ignores a comparison of a tag with
-   * anything but a text there, and dashboards' variables rely on that, as with {@code wired =
-   * true}.
+   * In SHOW, InfluxDB ignores a comparison of a tag with anything but a text, and dashboards'
+   * variables rely on that, as with {@code wired = true}.
    */
-  private static Expr typed(Expr expr, Measurement measurement) {
+  private static Expr lenient(Expr expr) {
     Costs.parts(1);
-    if (expr instanceof Expr.Binary(var operator, Expr.Ref left, Expr.Literal(var value), _)
-        && (operator == Operator.EQUAL || operator == Operator.NOT_EQUAL)
-        && value.type() != ValueType.TEXT
-        && typed(left, measurement) instanceof Expr.Ref(_, Type type)
-        && (type == Type.TAG || type == Type.ANY)) {
-      return new Expr.Literal(Constant.TRUE);
+    return expr instanceof Expr.Binary(var operator, Expr left, Expr.Literal(var value), _)
+            && (operator == Operator.EQUAL || operator == Operator.NOT_EQUAL)
+            && value.type() != ValueType.TEXT
+            && Conditions.isTag(left)
+        ? new Expr.Literal(Constant.TRUE)
+        : expr.mapOperands(Listings::lenient);
+  }
+
+  /** Series are sorted tag by tag, by names and values without their escapes. */
+  private static Expression seriesOrder(List<String> tags, List<Expression> values) {
+    List<Expression> parts = new ArrayList<>(List.of(Constant.of("")));
+    for (Expression value : values) {
+      Constant start = Constant.of(LEAST + tags.get(parts.size() - 1) + LEAST);
+      parts.add(ifTagged(value, joined(List.of(start, value))));
     }
-    if (!(expr instanceof Expr.Ref ref)) {
-      return expr.mapOperands(operand -> typed(operand, measurement));
-    }
-    return ref.name().equals("_name")
-        ? new Expr.Literal(Constant.of(measurement.schema().name()))
-        : ref.resolved(measurement.typeOf(ref.name()));
+    return joined(parts);
+  }
+
+  private static Expression ifTagged(Expression value, Expression text) {
+    Constant none = Constant.of("");
+    return Build.choose(Build.test(Operation.NOT_EQUAL, value, none), text, none);
   }
 
   /** The series as line protocol names it. */
@@ -234,8 +268,7 @@ final class Listings {
       Expression start = escaped(Constant.of(tags.get(parts.size() - 1)), ", =");
       Expression tag =
           joined(List.of(Constant.of(","), start, Constant.of("="), escaped(value, ", =")));
-      Constant none = Constant.of("");
-      parts.add(Build.choose(Build.test(Operation.NOT_EQUAL, value, none), tag, none));
+      parts.add(ifTagged(value, tag));
     }
     return joined(parts);
   }

@@ -15,6 +15,7 @@ import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.TimeRange;
+import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -34,6 +35,18 @@ record Measurement(TableSchema schema, int regions, ColumnsByName columns) imple
   public Type typeOf(String name) {
     Column column = columns.find(name);
     return column == null ? Type.ANY : typeOf(column);
+  }
+
+  @Override
+  public void checkUnknown(String name) {
+    if (name.equals("_tagKey")) {
+      throw Errors.unsupported("_tagKey (choose tags with SHOW TAG VALUES ... WITH KEY)");
+    }
+    Column column = columns.find(name);
+    if (column != null && column.role() == ColumnRole.TIME && !name.equals("time")) {
+      throw Errors.invalid(
+          "\"%s\" is the time of \"%s\", which InfluxQL calls time".formatted(name, schema.name()));
+    }
   }
 
   private static Type typeOf(Column column) {
@@ -72,7 +85,11 @@ record Measurement(TableSchema schema, int regions, ColumnsByName columns) imple
       return condition.mapOperands(operand -> typed(operand, used));
     }
     used.accept(ref.name());
-    return ref.resolved(typeOf(ref.name()));
+    Type type = typeOf(ref.name());
+    if (type == Type.ANY) {
+      checkUnknown(ref.name());
+    }
+    return ref.resolved(type);
   }
 
   /** One reading of the table, with columns of its own. */
@@ -108,7 +125,8 @@ record Measurement(TableSchema schema, int regions, ColumnsByName columns) imple
         tests.add(Build.test(Operation.LESS_OR_EQUAL, table.time(), Build.instant(range.last())));
       }
       if (condition != null) {
-        tests.addAll(Expressions.conjuncts(new Conditions(this::column).of(condition)));
+        var conditions = new Conditions(this::column, table.schema().name());
+        tests.addAll(Expressions.conjuncts(conditions.of(condition)));
       }
       return Nodes.where(table, tests);
     }

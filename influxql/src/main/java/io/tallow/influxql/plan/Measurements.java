@@ -18,9 +18,7 @@ record Measurements(Tables tables, Scope scope) {
   /** Those of one policy. */
   List<TableSchema> find(Statement.Measurements named) {
     String database = scope.database(named.database());
-    // A policy that the request names belongs to the request's database.
-    String policy =
-        named.policy() != null || named.database() != null ? named.policy() : scope.policy();
+    String policy = named.policy() != null ? named.policy() : scope.policy();
     return find(Scope.databaseOf(database, policy), named.name());
   }
 
@@ -40,7 +38,7 @@ record Measurements(Tables tables, Scope scope) {
   List<Database> policiesOf(String database) {
     Costs.looks(tables.databases().size());
     return tables.databases().stream()
-        .filter(each -> each.name().startsWith(database + Scope.SEPARATOR))
+        .filter(each -> Scope.isPolicy(each.name(), database))
         .toList();
   }
 

@@ -37,6 +37,9 @@ final class Regexes {
           "[:upper:]", "A-Z",
           "[:lower:]", "a-z");
 
+  /** Stands around a class's members, so that none of them begins or ends a range. */
+  private static final String EMPTY_CLASS = "\\P{Any}";
+
   private static final Pattern TOKEN =
       Pattern.compile(
           "(?s)\\\\Q.*?(?:\\\\E|\\z)|\\\\x\\p{XDigit}{2}|\\\\.|\\[:\\^?[a-z]{1,6}:]|\\[\\^?+]?+|.");
@@ -108,7 +111,10 @@ final class Regexes {
       if (token.length() == 4 && token.startsWith("\\x")) {
         result.append("\\x{").append(token, 2, 4).append('}');
       } else if (inBrackets) {
-        result.append(members == null ? token : members);
+        boolean touchesHyphen =
+            source.startsWith("-", tokens.start() - 1) || source.startsWith("-", tokens.end());
+        String fence = touchesHyphen ? EMPTY_CLASS : "";
+        result.append(members == null ? token : fence + members + fence);
         inBrackets = !token.equals("]") && !token.equals("[]") && !token.equals("[^]");
       } else {
         result.append(members != null && token.startsWith("\\") ? "[" + members + "]" : token);

@@ -73,6 +73,9 @@ final class Resolver {
         list.add(field, columns::resolve);
       }
     }
+    if (columns.hasMissed(Conditions.NAME)) {
+      throw Errors.unsupported("_name outside WHERE");
+    }
     List<Selection.Output> outputs = list.outputs();
     if (list.calls.isEmpty() && !outputs.isEmpty()) {
       checkRaw(select.fill(), own);
@@ -83,7 +86,7 @@ final class Resolver {
     inputs.forEach(input -> names.addAll(input.names()));
     if (condition != null && names.isEmpty()) {
       // No table will check it.
-      var _ = new Conditions(ref -> Constant.nullOf(Build.typeOf(ref.type()))).of(condition);
+      var _ = new Conditions(ref -> Constant.nullOf(Build.typeOf(ref.type())), null).of(condition);
     }
     return new Selection(
         select,
@@ -160,7 +163,15 @@ final class Resolver {
       for (Input input : inputs) {
         type = type.or(input.typeOf(name));
       }
+      if (type == Type.ANY) {
+        inputs.forEach(input -> input.checkUnknown(name));
+      }
       return type;
+    }
+
+    /** Whether this name has been resolved, and no input has it. */
+    boolean hasMissed(String name) {
+      return types.get(name) == Type.ANY;
     }
 
     SortedSet<String> groupedBy(List<Expr> dimensions) {
@@ -170,7 +181,10 @@ final class Resolver {
           case Expr.Call _ -> {}
           case Expr.Ref ref when ref.isTime() ->
               throw Errors.invalid("time() is a function and expects at least one argument");
-          case Expr.Ref ref -> grouped.add(ref.name());
+          case Expr.Ref ref -> {
+            var _ = typeOf(ref.name());
+            grouped.add(ref.name());
+          }
           case Expr.Wildcard _, Expr.Regex _ -> {
             list();
             Costs.looks(1 + 8L * tags.size());

@@ -11,13 +11,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record Scope(
     @Nullable String database, @Nullable String policy, long now, SqlLimits limits) {
-  static final String SEPARATOR = "/";
+  private static final String SEPARATOR = "/";
 
   /** The database that stands for a retention policy of another. */
   public static String databaseOf(String database, @Nullable String policy) {
     boolean isDefault =
         policy == null || policy.isEmpty() || policy.equals("autogen") || policy.equals("default");
     return isDefault ? database : database + SEPARATOR + policy;
+  }
+
+  /** Whether the first database stands for a retention policy of the second. */
+  public static boolean isPolicy(String name, String database) {
+    return name.startsWith(database + SEPARATOR);
   }
 
   /** The database that a statement names, or else the request's. */

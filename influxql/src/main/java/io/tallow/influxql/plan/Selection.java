@@ -73,6 +73,16 @@ record Selection(
   }
 
   @Override
+  public void checkUnknown(String name) {
+    Costs.looks(inputs.size());
+    for (Input input : inputs) {
+      if (input.typeOf(name) == Type.ANY) {
+        input.checkUnknown(name);
+      }
+    }
+  }
+
+  @Override
   public void addColumns(Map<String, Type> fields, Set<String> otherTags) {
     Costs.looks(2L * (outputs.size() + tags.size()));
     for (Output output : outputs) {

@@ -91,7 +91,7 @@ record Sources(
       return rows.where(Constant.FALSE);
     }
     Expr condition = selection.condition();
-    return condition == null ? rows : rows.where(new Conditions(columns).of(condition));
+    return condition == null ? rows : rows.where(new Conditions(columns, null).of(condition));
   }
 
   private Rows rows(

@@ -2,6 +2,7 @@ package io.tallow.influxql.plan;
 
 import io.tallow.influxql.syntax.Expr;
 import io.tallow.influxql.syntax.Operator;
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
@@ -26,6 +27,10 @@ record Times(long now, ZoneId zone) {
           new Split(range(operator, nanos(bound)), null);
       case Expr.Binary(Operator operator, Expr bound, Expr.Ref ref, _) when ref.isTime() ->
           new Split(range(operator.flipped(), nanos(bound)), null);
+      case Expr.Binary(Operator operator, Expr left, Expr right, int height)
+          when operator.compares() && isDate(left) && isDate(right) ->
+          new Split(
+              TimeRange.ALL, new Expr.Binary(operator, inNanos(left), inNanos(right), height));
       case null, default -> new Split(TimeRange.ALL, condition);
     };
   }
@@ -53,6 +58,23 @@ record Times(long now, ZoneId zone) {
       }
     }
     return new Split(range, rest.isEmpty() ? null : new Expr.Junction(junction.all(), rest));
+  }
+
+  /** Two texts that are both dates compare as times. */
+  private boolean isDate(Expr side) {
+    if (!(side instanceof Expr.Literal(Constant text) && text.type() == ValueType.TEXT)) {
+      return false;
+    }
+    try {
+      var _ = nanos(side);
+      return true;
+    } catch (TallowException _) {
+      return false;
+    }
+  }
+
+  private Expr inNanos(Expr date) {
+    return new Expr.Literal(Build.integer(nanos(date)));
   }
 
   private static TimeRange range(Operator operator, long bound) {

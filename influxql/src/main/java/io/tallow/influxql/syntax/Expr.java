@@ -48,7 +48,7 @@ public sealed interface Expr {
     /** With the type that its name was found to have, unless its cast names another. */
     public Ref resolved(Type found) {
       boolean stays = type.isKnown() || (type == Type.FIELD && found == Type.TAG);
-      return stays ? this : new Ref(name, found.or(type));
+      return stays ? this : new Ref(name, found);
     }
 
     public boolean isTime() {

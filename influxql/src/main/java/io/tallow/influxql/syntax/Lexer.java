@@ -8,7 +8,6 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +23,13 @@ final class Lexer {
   private static final int MOST_CHARACTERS_BOUND = 4 << 20;
 
   private final String text;
-  private final Map<String, Expr> parameters;
+  private final Parameters parameters;
   private int position;
   private int endOfTaken;
   private long charactersBound;
   private @Nullable Token ahead;
 
-  Lexer(String text, Map<String, Expr> parameters) {
+  Lexer(String text, Parameters parameters) {
     this.text = text;
     this.parameters = parameters;
   }

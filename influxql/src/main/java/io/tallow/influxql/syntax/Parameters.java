@@ -11,17 +11,23 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.NullNode;
 
 /** Reads the JSON object that gives values to {@code $name}. */
 final class Parameters {
   private static final long BYTES_PER_NODE = 128;
   private static final long BYTES_PER_CHARACTER = 6;
 
-  private Parameters() {}
+  private final JsonNode all;
+  private final Map<String, Expr> bound = new HashMap<>();
 
-  static Map<String, Expr> parse(@Nullable String json) {
+  private Parameters(JsonNode all) {
+    this.all = all;
+  }
+
+  static Parameters parse(@Nullable String json) {
     if (json == null) {
-      return Map.of();
+      return new Parameters(NullNode.getInstance());
     }
     long nodes = json.chars().filter(each -> each == ',' || each == '[' || each == '{').count();
     Scratch.charge(BYTES_PER_NODE * nodes + BYTES_PER_CHARACTER * json.length());
@@ -34,9 +40,13 @@ final class Parameters {
     if (!all.isObject() && !all.isNull()) {
       throw Errors.invalid("params must be a JSON object");
     }
-    Map<String, Expr> values = new HashMap<>();
-    all.properties().forEach(each -> values.put(each.getKey(), of(each.getKey(), each.getValue())));
-    return values;
+    return new Parameters(all);
+  }
+
+  /** Null if there is none. As in InfluxDB, a parameter that is not used may have any value. */
+  @Nullable Expr get(String name) {
+    JsonNode value = all.get(name);
+    return value == null ? null : bound.computeIfAbsent(name, _ -> of(name, value));
   }
 
   private static Expr of(String name, JsonNode value) {

@@ -226,8 +226,13 @@ public final class Parser {
       keys = keys();
     }
     Expr condition = listing == Listing.FIELD_KEYS ? null : condition();
-    return new Statement.Show(
-        listing, database, from, keys, negated, condition, slice("LIMIT", "OFFSET"));
+    // InfluxDB takes an order, and a slice of the tag keys' series, and ignores both.
+    var _ = order();
+    Slice rows = slice("LIMIT", "OFFSET");
+    if (listing == Listing.TAG_KEYS) {
+      var _ = slice("SLIMIT", "SOFFSET");
+    }
+    return new Statement.Show(listing, database, from, keys, negated, condition, rows);
   }
 
   private Listing listing() {

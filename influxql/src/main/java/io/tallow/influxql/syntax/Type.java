@@ -10,7 +10,7 @@ public enum Type {
   STRING,
   BOOLEAN,
   TAG,
-  /** A field of any type, or one that no measurement has. */
+  /** A field of any type. Once resolved, a tag that was cast to a field, which has no value. */
   FIELD,
   /** A field or a tag, or a name that no measurement has. */
   ANY;

@@ -386,7 +386,7 @@ final class ArchiveTest extends SqlStage {
   }
 
   @Test
-  void anotherClustersClaimStopsPruningAndAForgottenClusterSaysSo() {
+  void anotherClustersClaimStopsPruningAndForgettingItWhileItRunsChangesNothing() {
     begin(MINUTE);
     Wish early = new Wish(archive.history(), archive.moment().atMillis(), 0);
     var second = StageArchive.start(new Stage(2), archive.folder());
@@ -396,10 +396,20 @@ final class ArchiveTest extends SqlStage {
 
     assertThat(forget(second.history())).isEmpty();
     second.stage().world.runFor(Duration.ofSeconds(15));
-    assertThat(second.report().error()).contains("tallow archive start again");
+    assertThat(second.report().error()).isNull();
+    assertThat(second.report().lagMillis()).isLessThan(15_000);
+    stage.world.runFor(Duration.ofMinutes(2));
+    assertThat(sumAt(early)).isEqualTo(55);
+
+    assertThat(forget(second.history())).isEmpty();
     stage.world.runFor(Duration.ofMinutes(2));
     assertThat(errorAt(early)).contains("begins only at");
     assertThat(sumAt(null)).isEqualTo(55);
+
+    String pruned = second.history();
+    second.stage().world.runFor(Duration.ofSeconds(30));
+    assertThat(second.history()).isNotEqualTo(pruned);
+    archive.restore("other", Stage.DATABASE, second.latest(), Ttl.NONE);
   }
 
   @Test
@@ -543,6 +553,7 @@ final class ArchiveTest extends SqlStage {
     run("INSERT INTO t VALUES (now(), 'a', 1, '')");
     archive.awaitRound();
     assertThat(sumAt(null)).isEqualTo(20_001);
+    archive.stop();
     Path largest =
         archive.files().stream()
             .max(Comparator.comparingLong(file -> file.toFile().length()))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import io.tallow.disk.backup.ArchiveFolder;
+import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.Archived.Wish;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +58,8 @@ final class AttachTest extends SqlStage {
     run(days(1, 10));
     archive = StageArchive.start(stage, root.resolve("archive"), MINUTE);
     second.run("DROP DATABASE south");
+    // An attach brings the first client's keys, and both clients number theirs from the same start.
+    second.run(Collections.nCopies(10, "SELECT 1").toArray(String[]::new));
     there = new StageArchive(second.stage, archive.folder());
     release = second.stage.cluster.fetches().hold();
   }
@@ -211,8 +215,14 @@ final class AttachTest extends SqlStage {
   @ValueSource(booleans = {false, true})
   void pruningKeepsWhatLaterRoundsHaveBorrowed(boolean loansAreLost) throws IOException {
     archive.stop();
-    second.stage.world.runFor(Duration.ofMinutes(10));
+    // Otherwise the second site would find what is missing, and replace it.
+    second.stage.cluster.rewriteStorageRequests(request ->
+        request instanceof ArchiveRequest.ReadBack check
+            ? new ArchiveRequest.ReadBack(check.to(), List.of(), List.of(), 0)
+            : request);
+    second.stage.world.runFor(Duration.ofMinutes(4));
     there = StageArchive.start(second.stage, archive.folder(), Duration.ofMinutes(8));
+    second.stage.world.runFor(Duration.ofMinutes(6));
     attach();
     there.awaitRound();
     release.complete(null);
@@ -245,6 +255,46 @@ final class AttachTest extends SqlStage {
             new StageArchive(second.stage, Path.of(backup))
                 .tryRestore("no", DATABASE, null, Ttl.KEEP, true))
         .contains("is no archive");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whileTheArchiveIsAwayOldRowsGetA503AndFlushesGoOn(boolean isSilent) throws IOException {
+    attach();
+    second.run(
+        "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('hour', time) AS hour, k, sum(n) AS n FROM t GROUP BY 1, 2");
+    var answers = new CompletableFuture<Void>();
+    if (isSilent) {
+      second.stage.cluster.machines().forEach(each -> each.holdOutsideUntil(answers));
+    } else {
+      Files.move(archive.folder(), root.resolve("away"));
+    }
+    restartStorage();
+    for (int i = 0; i < 2; i++) {
+      long began = second.stage.world.nanoTime();
+      assertThat(
+              second.stage.await(second.client.sql(DATABASE, "SELECT max(note) FROM t")).status())
+          .isEqualTo(503);
+      assertThat(Duration.ofNanos(second.stage.world.nanoTime() - began))
+          .isLessThan(Duration.ofSeconds(8));
+    }
+    second.run(
+        "INSERT INTO t SELECT now() - INTERVAL '40 days' + g * INTERVAL '1 hour', 'late', 0 FROM generate_series(1, 5) g");
+    for (int i = 0; i < 3; i++) {
+      List<Region> before =
+          second.stage.state().regionsOf(second.stage.state().catalog().database(DATABASE).id());
+      second.run("INSERT INTO t SELECT now(), 'k' || g, 0 FROM generate_series(0, 19) g");
+      second.awaitUpkeep();
+      assertThat(before)
+          .allMatch(each ->
+              !each.contents().manifest().equals(second.stage.now(each).contents().manifest()));
+    }
+
+    answers.complete(null);
+    if (!isSilent) {
+      Files.move(root.resolve("away"), archive.folder());
+    }
+    assertThat(sumThere()).isEqualTo(ALL);
   }
 
   @Test

@@ -3,11 +3,13 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.ArchiveState.Phase;
 import io.tallow.wire.Archived.Wish;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,10 +42,10 @@ final class HandOverTest extends SqlStage {
     stage.cluster.machines().forEach(each -> stage.killForAWhile(each, Duration.ofSeconds(1)));
     stage.world.runFor(Duration.ofSeconds(20));
     assertRefusals();
-    assertThat(count("t")).isEqualTo(20);
 
     long first = number();
     assertThat(stage.run(new Operation.CancelHandOver(first)).failure()).isNull();
+    assertThat(count("t")).isEqualTo(20);
     run(days(21, 21), "ALTER TABLE t ADD m BIGINT");
     assertThat(stage.run(new Operation.HandOver()).failure()).isNull();
     assertThat(stage.run(new Operation.CancelHandOver(first)).failure()).isNotNull();
@@ -55,6 +57,7 @@ final class HandOverTest extends SqlStage {
         List.of(
             () -> client.write(DATABASE, "t,k=a n=1i"),
             () -> client.write(DATABASE, "fresh n=1i"),
+            () -> client.sql(DATABASE, "SELECT count(*) FROM t"),
             () -> client.sql(DATABASE, days(30, 30)),
             () -> client.sql(DATABASE, "DELETE FROM t WHERE n = 1"),
             () -> client.sql(DATABASE, "ALTER TABLE t ADD other BIGINT"),
@@ -85,7 +88,6 @@ final class HandOverTest extends SqlStage {
     assertThat(phase()).isEqualTo(Phase.REFUSES_STATEMENTS);
     release.complete(null);
     stage.until("the hand-over", () -> phase() == Phase.COMPLETE);
-    assertThat(count("t")).isEqualTo(11);
     assertThat(countElsewhere()).isEqualTo(11);
   }
 
@@ -113,8 +115,7 @@ final class HandOverTest extends SqlStage {
     begin();
     archive.awaitRound();
     run(days(11, 20));
-    String reply = stage.run(new Operation.HandOver()).subject();
-    Wish named = Wish.of(reply.replaceAll(".*\\(history (.*)\\)", "$1"), null, 0);
+    Wish named = handOver();
     Path marker =
         archive.files().stream()
             .filter(file -> file.toString().contains("/chains/"))
@@ -129,6 +130,98 @@ final class HandOverTest extends SqlStage {
     Files.move(root.resolve("late"), marker);
     there.attach("copy", DATABASE, named, Ttl.KEEP);
     assertThat(second.count("copy.t")).isEqualTo(20);
+  }
+
+  @Test
+  void aCancellationIsRefusedOnceAnotherSiteHasTakenOver() {
+    begin();
+    Wish named = handOver();
+    var second = new StageArchive(new Stage(2), archive.folder());
+    second.restore(DATABASE, DATABASE, named, Ttl.KEEP);
+
+    assertThat(stage.run(new Operation.CancelHandOver(number())).failure().message())
+        .contains("another site has taken over");
+    assertRefusals();
+    assertThat(stage.run(new Operation.CancelHandOver(number(), true)).failure()).isNull();
+    run(days(11, 11));
+  }
+
+  @Test
+  void noSiteTakesOverOnceItIsCancelled() {
+    begin();
+    Wish named = handOver();
+    var second = new StageArchive(new Stage(2), archive.folder());
+    Stage there = second.stage();
+    var release = there.cluster.holdStorageRequests(ArchiveRequest.RecoverRegion.class::isInstance);
+    var restore =
+        new Operation.Restore(DATABASE, "" + archive.folder(), Ttl.KEEP, 0, null, named, true);
+    long id = there.await(there.start(restore)).id();
+    there.until("its copies", () -> there.isAt("restore", "copy"));
+
+    assertThat(stage.run(new Operation.CancelHandOver(number())).failure()).isNull();
+    release.complete(null);
+    there.until("its end", () -> there.ledger().result(id) != null);
+    assertThat(there.ledger().result(id).failure().message()).contains("was cancelled");
+    assertThat(second.tryRestore(DATABASE, DATABASE, named, Ttl.KEEP)).contains("was cancelled");
+    second.restore(DATABASE, DATABASE, archive.latest(), Ttl.KEEP);
+  }
+
+  @Test
+  void withoutTheFolderACancellationNeedsTheOperatorsWord() throws IOException {
+    begin();
+    handOver();
+    Files.move(archive.folder(), root.resolve("away"));
+    assertThat(stage.run(new Operation.CancelHandOver(number())).failure().message())
+        .contains("add --force");
+  }
+
+  @Test
+  void aTokenIsNotDroppedAtOnlyTheOldSite() {
+    begin();
+    stage.await(stage.ask(new AdminRequest.CreateToken("leaked", DATABASE, Token.Right.READ, "a")));
+    handOver();
+    var drop = new CompletableFuture<Object>();
+    stage.cluster.onAnyGateway(router ->
+        router
+            .ask(new AdminRequest.DropToken("leaked", null, null), Duration.ofSeconds(2))
+            .handle((reply, failure) -> drop.complete(failure == null ? reply : failure)));
+    assertThat(stage.await(drop)).asString().contains(REFUSAL);
+    assertThat(stage.state().catalog().tokens()).hasSize(1);
+  }
+
+  @Test
+  void keyedStatementsTakeNoSecondEffectAtTheNextSites() {
+    begin();
+    run("CREATE TABLE orders (id BIGSERIAL PRIMARY KEY, item TEXT)");
+    List<String> statements =
+        List.of(
+            "TRUNCATE t",
+            "INSERT INTO orders (item) VALUES ('gearbox')",
+            "INSERT INTO t SELECT now(), 'a', 1",
+            "UPDATE t SET n = n + 10");
+    statements.forEach(each -> assertThat(keyed(client, each).error()).isEmpty());
+    StageArchive site = archive;
+    for (int next = 2; next <= 3; next++) {
+      assertThat(site.stage().run(new Operation.HandOver()).failure()).isNull();
+      Stage there = new Stage(next);
+      new StageArchive(there, archive.folder()).attach(DATABASE, DATABASE, site.latest(), Ttl.KEEP);
+      var clients = new TextClient(there.world, there.cluster);
+      statements.forEach(each -> assertThat(keyed(clients, each).status()).isIn(200, 409));
+      assertThat(clients.decide(DATABASE, "SELECT n FROM t").rows().rows())
+          .containsExactly(List.of(11L));
+      assertThat(clients.decide(DATABASE, "SELECT id FROM orders").rows().rows()).hasSize(1);
+      site = StageArchive.start(there, archive.folder());
+    }
+  }
+
+  private static TextClient.Answer keyed(TextClient through, String statement) {
+    return through.untilDecided(() ->
+        through.sql(DATABASE, statement, statement, () -> CompletableFuture.completedFuture(null)));
+  }
+
+  private Wish handOver() {
+    String reply = stage.run(new Operation.HandOver()).subject();
+    return Wish.of(reply.replaceAll(".*\\(history (.*)\\)", "$1"), null, 0);
   }
 
   private void begin() {

@@ -43,6 +43,8 @@ enum Invariant {
   RECORDS_ARE_STAMPED,
   /** A backup restores what its database held at one moment while it ran (S26). */
   A_BACKUP_IS_ONE_MOMENT,
+  /** Each listed moment restores, and each gap has one of the documented causes (S27). */
+  THE_ARCHIVE_RESTORES_WHAT_IT_LISTS,
   /** Once a hand-over is complete, no node logs a write (S30). */
   A_HAND_OVER_LOSES_NOTHING,
   /** An alarm is resolved only after its row has gone, and in the end it matches its row (S31). */

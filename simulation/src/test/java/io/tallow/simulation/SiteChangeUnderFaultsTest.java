@@ -108,7 +108,7 @@ final class SiteChangeUnderFaultsTest {
     if (gatesStayOpen) {
       run.cluster.rewriteStorageRequests(request ->
           request instanceof StorageRequest.GateWrites was
-              ? new StorageRequest.GateWrites(was.lease(), was.index(), false)
+              ? new StorageRequest.GateWrites(was.lease(), was.index(), false, false)
               : request);
     }
     int[] loggedAfterwards = {0};
@@ -145,7 +145,8 @@ final class SiteChangeUnderFaultsTest {
     int logged = loggedAfterwards[0];
     finish(
         run,
-        new Operation.CancelHandOver(run.cluster.committedState().archive().handOver().number()));
+        new Operation.CancelHandOver(
+            run.cluster.committedState().archive().handOver().number(), true));
     run.finish();
     assertThat(logged).as(Invariant.A_HAND_OVER_LOSES_NOTHING.name()).isZero();
     for (int i = 0; i < answered.size(); i++) {

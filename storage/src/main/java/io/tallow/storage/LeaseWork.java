@@ -18,6 +18,7 @@ import io.tallow.storage.write.LeaderClock;
 import io.tallow.storage.write.WriteGate;
 import io.tallow.storage.write.Writes;
 import io.tallow.wire.ArchiveRequest;
+import io.tallow.wire.ArchiveState;
 import io.tallow.wire.CoordinatorRequest.Lease;
 import io.tallow.wire.Done;
 import io.tallow.wire.Metric;
@@ -120,7 +121,10 @@ final class LeaseWork {
         requireLease(call.lease());
         yield loop.prepareSteadyClock().thenApply(_ -> leaderClock.hear(call, loop.steadyNanos()));
       }
-      case StorageRequest.Scan scan -> scans.scan(scan);
+      case StorageRequest.Scan scan ->
+          gate.refusesQueries()
+              ? CompletableFuture.failedFuture(ArchiveState.handedOver())
+              : scans.scan(scan);
       case StorageRequest.Measure measure -> census.measure(measure);
       case StorageRequest.Flush flush -> housekeeper.flushNow(flush);
       case StorageRequest.Purge purge -> new Purges(regions, housekeeper).purge(purge);

@@ -11,6 +11,7 @@ import io.tallow.storage.config.StorageConfig;
 import io.tallow.storage.heir.Follower;
 import io.tallow.storage.heir.Inheritances;
 import io.tallow.storage.region.OpenHeir;
+import io.tallow.storage.region.RemoteReads;
 import io.tallow.storage.region.ReplayMemory;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.Briefing;
@@ -81,6 +82,7 @@ public final class StorageNode {
                 background,
                 () -> config.unflushedLimit() - engine.memtableBytes(),
                 this::openAsHeir),
+            new RemoteReads(environment.loop()),
             new ConfirmedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);
   }

@@ -17,9 +17,20 @@ public sealed interface ArchiveRequest<R> extends StorageRequest.ForProcedure<R>
     return true;
   }
 
-  /** Where new files go. {@code task} is random, and tells a repeated request from a new one. */
+  /**
+   * Where new files go.
+   *
+   * @param task is random, and tells a repeated request from a new one
+   * @param witness the last round's marker, without which the node sees another folder. While it is
+   *     null, the history's claim must do.
+   */
   @Since(6)
-  record Destination(String folder, String history, long round, long task) {}
+  record Destination(
+      String folder,
+      String history,
+      long round,
+      long task,
+      @Since(value = 7, hint = true) @Nullable String witness) {}
 
   /** Copies a log's entries from {@code firstEntry} on. It may stop before {@code endEntry}. */
   @Since(6)
@@ -31,7 +42,33 @@ public sealed interface ArchiveRequest<R> extends StorageRequest.ForProcedure<R>
    * Copies some manifests, and the objects that they name and the archive lacks. It may stop early.
    */
   @Since(6)
-  record ArchiveRegions(Destination to, List<Wanted> regions) implements ArchiveRequest<Copies> {}
+  record ArchiveRegions(Destination to, List<Wanted> regions) implements ArchiveRequest<Copies> {
+    /** It fails unless the node sees the same folder. */
+    public static ArchiveRegions ofNone(Destination to) {
+      return new ArchiveRegions(to, List.of());
+    }
+  }
+
+  /**
+   * Checks that every file of some listings and log pieces is there, and reads about so many bytes
+   * of them back.
+   */
+  @Since(7)
+  record ReadBack(
+      Destination to,
+      List<Archived.Stored> listings,
+      List<Archived.LogPiece> pieces,
+      long mostBytes)
+      implements ArchiveRequest<Findings> {}
+
+  @Since(7)
+  record Findings(List<Loss> losses, long bytesRead) {}
+
+  /**
+   * A file that is missing or damaged. It holds part of this region, or else of this lease's log.
+   */
+  @Since(7)
+  record Loss(String file, long regionId, long lease) {}
 
   /**
    * A region's manifests, the oldest first.

@@ -32,6 +32,8 @@ public record ArchiveState(
    * @param chain the name of its chain's folder
    * @param file what its marker names
    * @param previousMillis the moment of the round before it, whose marker is known to be written
+   * @param chainBytes of the Raft entries in its chain so far
+   * @param lastGap the latest in its history
    */
   @Since(6)
   public record Head(
@@ -42,7 +44,13 @@ public record ArchiveState(
       long millis,
       String chain,
       String file,
-      long previousMillis) {}
+      long previousMillis,
+      @Since(value = 7, hint = true) long chainBytes,
+      @Since(value = 7, hint = true) @Nullable Gap lastGap) {}
+
+  /** The moments of the rounds on either side, and why there are none in between. */
+  @Since(value = 7, hint = true)
+  public record Gap(long fromMillis, long toMillis, String cause) {}
 
   /** The oldest round of a history that is kept, and its moment. */
   @Since(6)
@@ -63,8 +71,7 @@ public record ArchiveState(
   public static TallowException handedOver() {
     return new TallowException(
         ErrorCode.HANDED_OVER,
-        "this cluster hands over to another site, and takes no writes or changes; use that site,"
-            + " or run tallow archive hand-over --cancel");
+        "this cluster hands over to another site; use that site, or run tallow archive hand-over --cancel");
   }
 
   public static ArchiveState stopped(String folder, String history) {
@@ -126,6 +133,11 @@ public record ArchiveState(
 
   public boolean refusesWrites() {
     return handOver != null && handOver.phase != Phase.REFUSES_STATEMENTS;
+  }
+
+  /** Another site may have taken writes since, so this one's rows may be stale. */
+  public boolean refusesQueries() {
+    return handOver != null && handOver.phase == Phase.COMPLETE;
   }
 
   public Floor floorOf(String anyHistory) {

@@ -91,6 +91,10 @@ public final class Archived {
       this(history, atMillis, beforeProcedure, 0);
     }
 
+    public boolean isLatest() {
+      return atMillis == null && beforeProcedure == 0;
+    }
+
     /** Names a history so that its latest checkpoint cannot be taken from an earlier round. */
     public static String historyThrough(Point point) {
       return point.history() + "@" + point.round();

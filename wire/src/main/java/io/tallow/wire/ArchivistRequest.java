@@ -14,7 +14,7 @@ public sealed interface ArchivistRequest<R> extends Request<R> {
   /**
    * Makes the receiver the archivist for the next few seconds.
    *
-   * @param keptFromMillis earlier checkpoints may be deleted
+   * @param keptFromMillis an archivist of 0.6.0 may delete earlier checkpoints
    * @param mayLeaveGap false while another coordinator may still have the entries since the last
    *     round
    */
@@ -27,6 +27,8 @@ public sealed interface ArchivistRequest<R> extends Request<R> {
    *
    * @param index that of its catalog
    * @param publishedMillis the moment of the latest round that it has published, or 0
+   * @param takenRound the number of the next round, if another cluster has written or pruned it
+   * @param checkedStamp that of the latest round whose files have all been found sound, or 0
    */
   @Since(6)
   record Progress(
@@ -35,7 +37,13 @@ public sealed interface ArchivistRequest<R> extends Request<R> {
       List<String> otherClaims,
       String activity,
       @Nullable String error,
-      Stance stance) {}
+      Stance stance,
+      @Since(value = 7, hint = true) long takenRound,
+      @Since(value = 7, hint = true) long checkedStamp) {
+    public static Progress starting(long index) {
+      return new Progress(index, 0, List.of(), "starting", null, Stance.GOES_ON, 0, 0);
+    }
+  }
 
   /** Whether the archivist has given up, so that another coordinator should try, and why. */
   @Since(6)
@@ -43,7 +51,7 @@ public sealed interface ArchivistRequest<R> extends Request<R> {
     GOES_ON,
     /** It cannot reach the folder or some node. */
     IS_STUCK,
-    /** It reaches the folder, but has restarted or fallen behind since the last round. */
+    /** It reaches the folder, but lacks the entries since the last round, or misses that round. */
     WOULD_LEAVE_GAP
   }
 

@@ -75,7 +75,15 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   }
 
   /** A lease, and the Raft index at which it was granted. Its log has no segment yet. */
-  record Lease(long id, long index, @Since(6) boolean refusesWrites) {}
+  record Lease(
+      long id,
+      long index,
+      @Since(6) boolean refusesWrites,
+      @Since(value = 7, hint = true) boolean refusesQueries) {
+    public Lease(long id, long index, boolean refusesWrites) {
+      this(id, index, refusesWrites, false);
+    }
+  }
 
   /**
    * Asks which disk nodes a writer's next segment should use. It changes nothing. Too few disks is
@@ -436,9 +444,11 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * Makes a round the next of its history, unless another has become that (S27).
    *
    * @param highestStamp among the log records that its checkpoints may be cut at
+   * @param ageMillis of its own checkpoint, by the archivist's monotonic clock
    */
   @Since(6)
-  record CommitRound(ArchiveState.Head round, long highestStamp)
+  record CommitRound(
+      ArchiveState.Head round, long highestStamp, @Since(value = 7, hint = true) long ageMillis)
       implements CoordinatorRequest<Done> {}
 
   /** Gives up a history's earlier rounds, unless a restore is reading one. */

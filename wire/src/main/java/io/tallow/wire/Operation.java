@@ -2,6 +2,7 @@ package io.tallow.wire;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallow.model.version.Since;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -88,9 +89,25 @@ public sealed interface Operation {
     }
   }
 
-  /** Begins to archive the whole cluster, or changes for how long checkpoints are kept. */
+  /**
+   * Begins to archive the whole cluster, or changes for how long checkpoints are kept.
+   *
+   * @param inheritsKeep whether {@code keepMillis} applies only to a folder that has no keep yet
+   */
   @Since(6)
-  record StartArchive(String folder, long keepMillis) implements Operation {}
+  record StartArchive(
+      String folder, long keepMillis, @Since(value = 7, hint = true) boolean inheritsKeep)
+      implements Operation {
+    private static final Duration USUAL_KEEP = Duration.ofDays(14);
+
+    public StartArchive(String folder) {
+      this(folder, USUAL_KEEP.toMillis(), true);
+    }
+
+    public StartArchive(String folder, long keepMillis) {
+      this(folder, keepMillis, false);
+    }
+  }
 
   @Since(6)
   record StopArchive() implements Operation {}
@@ -99,9 +116,18 @@ public sealed interface Operation {
   @Since(6)
   record HandOver() implements Operation {}
 
-  /** Takes writes again. It names its hand-over, so that it cannot arrive late and undo another. */
+  /**
+   * Takes writes again. It names its hand-over, so that it cannot arrive late and undo another.
+   *
+   * @param force the operator states that no other site serves, whatever the folder says
+   */
   @Since(6)
-  record CancelHandOver(long number) implements Operation {}
+  record CancelHandOver(long number, @Since(value = 7, hint = true) boolean force)
+      implements Operation {
+    public CancelHandOver(long number) {
+      this(number, false);
+    }
+  }
 
   /** Removes a history's claim, so that the cluster which archives to that folder may prune it. */
   @Since(6)

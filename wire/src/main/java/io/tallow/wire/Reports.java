@@ -42,7 +42,8 @@ public final class Reports {
       List<String> otherClaims,
       String activity,
       @Nullable String error,
-      ArchiveState.@Nullable HandOver handOver) {}
+      ArchiveState.@Nullable HandOver handOver,
+      @Since(value = 7, hint = true) ArchiveState.@Nullable Gap lastGap) {}
 
   /**
    * The cluster's time, by which rows expire, beside what the hosts' clocks say.
@@ -251,8 +252,10 @@ public final class Reports {
   @Since(value = 6, hint = true)
   public record History(String id, boolean claimed, List<Stretch> stretches) {}
 
+  /** {@code isDamaged} if a file that some of its moments need was found missing or damaged. */
   @Since(value = 6, hint = true)
-  public record Stretch(long fromMillis, long toMillis) {}
+  public record Stretch(
+      long fromMillis, long toMillis, @Since(value = 7, hint = true) boolean isDamaged) {}
 
   /** A complete backup. One of 0.1.0 has the time 0. */
   public record Backup(

@@ -350,5 +350,10 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * reply comes once the writes that it took before have been acknowledged or withdrawn.
    */
   @Since(6)
-  record GateWrites(long lease, long index, boolean refuses) implements StorageRequest<Done> {}
+  record GateWrites(
+      long lease,
+      long index,
+      boolean refuses,
+      @Since(value = 7, hint = true) boolean refusesQueries)
+      implements StorageRequest<Done> {}
 }

@@ -14,6 +14,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,6 +106,10 @@ class S3ArchiveTest {
       assertThat(refusal.status()).isEqualTo(503);
       assertThat(refusal.text()).contains("hand-over --cancel");
 
+      for (String name : List.of("at", "before", "history", "number", "ttl")) {
+        String path = "/admin/restore?all=true&folder=s3://archive/any&" + name + "=";
+        assertThat(second.client().post(path, new byte[0]).text()).contains(name + "' is empty");
+      }
       tallow(second, "restore", "--all", "--attach", "--history", history, PLACE);
       write(second, 3);
       assertThat(sum(second, "north")).isEqualTo(6);
@@ -113,7 +118,10 @@ class S3ArchiveTest {
       link.cut();
       assertThat(sum(second, "north")).isEqualTo(6);
 
-      tallow(first, "archive", "hand-over", "--cancel");
+      assertThat(first.client().get("/health").status()).isEqualTo(503);
+      assertThat(first.client().post("/admin/archive/hand-over?cancel=true", new byte[0]).text())
+          .contains("another site has taken over");
+      tallow(first, "archive", "hand-over", "--cancel", "--force");
       write(first, 9);
     }
   }

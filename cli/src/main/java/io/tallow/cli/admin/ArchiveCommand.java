@@ -29,7 +29,8 @@ public final class ArchiveCommand {
               names = "--keep",
               paramLabel = "TIME",
               converter = Units.ToDuration.class,
-              description = "How far back a restore can go, such as 36h. Default: 14d.")
+              description =
+                  "How far back a restore can go, such as 36h. Default: as before in that folder, or 14d in a new one.")
           @Nullable Duration keep,
       @Mixin AdminApi api)
       throws IOException {
@@ -44,17 +45,21 @@ public final class ArchiveCommand {
   @Command(
       name = "hand-over",
       description = {
-        "Refuse all writes and changes, and wait until the archive has every earlier one.",
+        "Stop serving, and wait until the archive has every write and change.",
         "Another cluster can then restore it without a loss."
       })
   void handOver(
       @Option(
               names = "--cancel",
-              description = "Take writes again, if no other cluster has taken any.")
+              description = "Serve again. It is refused once another site has taken over.")
           boolean cancel,
+      @Option(
+              names = "--force",
+              description = "With --cancel: serve again even so. That site's writes stay there.")
+          boolean force,
       @Mixin AdminApi api)
       throws IOException {
-    api.run("archive/hand-over", "cancel", cancel);
+    api.run("archive/hand-over", "cancel", cancel, "force", force ? true : null);
   }
 
   @Command(

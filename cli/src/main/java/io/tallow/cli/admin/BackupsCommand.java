@@ -56,7 +56,7 @@ public final class BackupsCommand implements Callable<Integer> {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (Reports.History history : histories) {
       if (history.stretches().isEmpty()) {
-        rows.add(Arrays.asList(history.id(), history.claimed(), null, null));
+        rows.add(Arrays.asList(history.id(), history.claimed(), null, null, null));
       }
       for (Reports.Stretch stretch : history.stretches()) {
         rows.add(
@@ -64,10 +64,11 @@ public final class BackupsCommand implements Callable<Integer> {
                 history.id(),
                 history.claimed(),
                 Instant.ofEpochMilli(stretch.fromMillis()).toString(),
-                Instant.ofEpochMilli(stretch.toMillis()).toString()));
+                Instant.ofEpochMilli(stretch.toMillis()).toString(),
+                stretch.isDamaged()));
       }
     }
-    output.print(List.of("history", "claimed", "from", "to"), rows);
+    output.print(List.of("history", "claimed", "from", "to", "damaged"), rows);
   }
 
   private void printBackups(List<Reports.Backup> backups) throws IOException {

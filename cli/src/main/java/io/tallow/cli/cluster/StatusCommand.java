@@ -6,6 +6,7 @@ import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.wire.ArchiveState;
 import io.tallow.wire.Reports;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -74,13 +75,22 @@ final class StatusCommand implements Callable<Integer> {
     if (archive.error() != null) {
       lines.add("Archive: " + archive.error());
     }
+    ArchiveState.Gap gap = archive.lastGap();
+    if (gap != null) {
+      lines.add(
+          "Archive: its last gap is from %s to %s, since %s"
+              .formatted(
+                  Instant.ofEpochMilli(gap.fromMillis()),
+                  Instant.ofEpochMilli(gap.toMillis()),
+                  gap.cause()));
+    }
     ArchiveState.HandOver handOver = archive.handOver();
     if (handOver != null) {
       lines.add(
           handOver.phase() == ArchiveState.Phase.COMPLETE
-              ? "Archive: the cluster has handed over, and takes no writes; history %s has them all"
+              ? "Archive: the cluster has handed over, and no longer serves; history %s has them all"
                   .formatted(archive.history())
-              : "Archive: a hand-over is under way; tallow procedures shows what it waits for");
+              : "Archive: a hand-over is under way; tallow procedures list shows what it waits for");
     }
     for (String claim : archive.otherClaims()) {
       lines.add(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.coordinator.procedures.ArchivedTables;
 import io.tallow.coordinator.procedures.Checkpoint;
+import io.tallow.coordinator.procedures.Restore;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.disk.backup.ArchiveFolder;
@@ -16,11 +17,11 @@ import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Archived;
 import io.tallow.wire.Archived.Point;
 import io.tallow.wire.Codec;
+import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -61,47 +62,77 @@ final class ArchiveReader {
   }
 
   private CompletableFuture<ArchivedTables> load(History history, Point point) {
+    var replay = new Replay(history, point);
     return history
-        .rounds(point.base(), point.round() + 1)
-        .thenCompose(rounds ->
-            history
-                .files()
-                .read(requireNonNull(rounds.getFirst().base()).catalog())
-                .thenCombine(history.holdings(rounds), Map::entry)
-                .thenCompose(read ->
-                    loop.offload(() ->
-                        new ArchivedTables(
-                            replay(read.getKey(), rounds, point),
-                            requireNonNull(rounds.getFirst().base()).clusterId(),
-                            point.history(),
-                            new InHistory(history.files(), read.getValue())))));
+        .visit(point.base(), point.round() + 1, round -> replay.take(round).thenApply(_ -> true))
+        .thenCompose(_ -> loop.offload(replay::tables));
   }
 
-  private static Checkpoint replay(byte[] catalog, List<Round> rounds, Point point) {
-    var committed = new Committed(Committed.Snapshot.decode(catalog));
-    committed.requireSpokenBy(VersionRange.OF_THIS_BUILD);
-    long millis = rounds.getLast().millis();
-    for (byte[] bytes :
-        rounds.stream().skip(1).flatMap(round -> round.entries().stream()).toList()) {
-      Entry entry = Codec.decode(bytes, Entry.class);
-      if (point.cut().equals(entry.cut())) {
-        millis = entry.wallMillis();
-        break;
+  /** Applies a chain's entries to its first catalog, one round at a time. */
+  private final class Replay {
+    private final History history;
+    private final Point point;
+    private final Holdings holdings = new Holdings();
+    private Committed committed = new Committed();
+    private String clusterId = "";
+    private long millis;
+
+    Replay(History history, Point point) {
+      this.history = history;
+      this.point = point;
+    }
+
+    CompletableFuture<?> take(Round round) {
+      millis = round.millis();
+      boolean isFirst = round.number() == point.base();
+      CompletableFuture<?> applied =
+          isFirst
+              ? begin(requireNonNull(round.base()))
+              : loop.offload(() -> apply(round.entries()));
+      return applied.thenCompose(_ -> history.load(round, isFirst, holdings));
+    }
+
+    private CompletableFuture<?> begin(Round.Base base) {
+      clusterId = base.clusterId();
+      return history
+          .files()
+          .read(base.catalog())
+          .thenCompose(bytes -> loop.offload(() -> new Committed(Committed.Snapshot.decode(bytes))))
+          .thenAccept(first -> {
+            first.requireSpokenBy(VersionRange.OF_THIS_BUILD);
+            committed = first;
+          });
+    }
+
+    private Done apply(List<byte[]> entries) {
+      for (byte[] bytes : entries) {
+        Entry entry = Codec.decode(bytes, Entry.class);
+        if (point.cut().equals(entry.cut())) {
+          millis = entry.wallMillis();
+          break;
+        }
+        committed.apply(entry, _ -> {});
       }
-      committed.apply(entry, _ -> {});
+      return Done.DONE;
     }
-    if (committed.cluster().index() + 1 != point.stamp()) {
-      throw new TallowException(
-          ErrorCode.INVALID_VALUE, "the archive's entries do not lead to " + point);
+
+    ArchivedTables tables() {
+      if (committed.cluster().index() + 1 != point.stamp()) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE, "the archive's entries do not lead to " + point);
+      }
+      ClusterTime time = committed.time();
+      var checkpoint =
+          new Checkpoint(
+              committed.cluster(),
+              committed.ledger(),
+              point.cut(),
+              TimeUnit.MILLISECONDS.toNanos(millis),
+              time == null ? ClusterTime.UNKNOWN.nanos() : time.nanos(),
+              Restore.wholeDatabases(committed.cluster().catalog(), committed.ledger()));
+      return new ArchivedTables(
+          checkpoint, clusterId, point.history(), new InHistory(history.files(), holdings));
     }
-    ClusterTime time = committed.time();
-    return new Checkpoint(
-        committed.cluster(),
-        committed.ledger(),
-        point.cut(),
-        TimeUnit.MILLISECONDS.toNanos(millis),
-        time == null ? ClusterTime.UNKNOWN.nanos() : time.nanos(),
-        List.copyOf(committed.cluster().catalog().databases()));
   }
 
   private record InHistory(BackupFolder folder, Holdings holdings)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.procedures.ArchivedTables;
+import io.tallow.coordinator.procedures.HandOverSite;
 import io.tallow.coordinator.procedures.Parallel;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
@@ -12,6 +13,7 @@ import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.ArchiveState;
+import io.tallow.wire.Archived;
 import io.tallow.wire.ArchivistRequest;
 import io.tallow.wire.DiskRequest.Pin;
 import io.tallow.wire.Done;
@@ -21,7 +23,9 @@ import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -49,7 +53,11 @@ public final class Archivist {
   private final ArchiveReader reader;
   private @Nullable Rounds rounds;
   private long appointedAt;
-  private long keptFromMillis;
+  private ArchiveState.@Nullable Head seenHead;
+  private long headSeenAt;
+  private final Silence silence = new Silence();
+  private final Map<ArchivistRequest.FindPoint, CompletableFuture<Archived.Point>> searches =
+      new HashMap<>();
   private boolean mayLeaveGap;
   private @Nullable CompletableFuture<Capture> wanted;
 
@@ -89,7 +97,37 @@ public final class Archivist {
       loop().execute(() -> waiting.complete(checkpoint));
     }
     recent.apply(before, entry, bytes, touched);
+    noteHead();
+    Rounds present = rounds;
+    if (present != null && recent.areFillingUp()) {
+      loop().execute(present::hurry);
+    }
     return true;
+  }
+
+  private void noteHead() {
+    ArchiveState.Head head = archive().head();
+    if (!Objects.equals(head, seenHead)) {
+      seenHead = head;
+      headSeenAt = loop().nanoTime();
+    }
+  }
+
+  /** Whether some coordinator may still have all entries since the last round. */
+  boolean hasRecentHead() {
+    noteHead();
+    return seenHead != null && loop().nanoTime() - headSeenAt < RecentEntries.KEPT_FOR.toNanos();
+  }
+
+  Silence silence() {
+    return silence;
+  }
+
+  /** Whether a hand-over waits for its last round. */
+  boolean handsOver() {
+    return archive().refusesWrites()
+        && committed.get().ledger().unfinished().stream()
+            .anyMatch(each -> each.step() instanceof HandOverSite.AwaitRound);
   }
 
   /** The state has been replaced with a snapshot's. */
@@ -101,9 +139,7 @@ public final class Archivist {
   public CompletableFuture<?> handle(ArchivistRequest<?> request) {
     return switch (request) {
       case ArchivistRequest.RunRounds run -> completedFuture(appoint(run));
-      case ArchivistRequest.FindPoint find ->
-          new PointSearch(new ArchiveFolder(loop(), find.folder()))
-              .find(find.wish(), find.ownHistory());
+      case ArchivistRequest.FindPoint find -> search(find);
       case ArchivistRequest.ReadArchivedHeader read ->
           reader.read(read.folder(), read.point()).thenApply(ArchivedTables::header);
       case ArchivistRequest.ReadArchivedTables read ->
@@ -113,12 +149,25 @@ public final class Archivist {
     };
   }
 
+  /** A search for a procedure may read many chains, so a repeated request joins it. */
+  private CompletableFuture<Archived.Point> search(ArchivistRequest.FindPoint request) {
+    CompletableFuture<Archived.Point> search = searches.get(request);
+    if (search == null) {
+      search =
+          new PointSearch(new ArchiveFolder(loop(), request.folder()))
+              .find(request.wish(), request.ownHistory());
+      if (request.wish().beforeProcedure() != 0) {
+        searches.put(request, search);
+        search.whenComplete((_, _) -> searches.remove(request));
+      }
+    }
+    return search.copy();
+  }
+
   private ArchivistRequest.Progress appoint(ArchivistRequest.RunRounds request) {
     if (!isRunning(request.history())) {
-      return new ArchivistRequest.Progress(
-          state().index(), 0, List.of(), "starting", null, ArchivistRequest.Stance.GOES_ON);
+      return ArchivistRequest.Progress.starting(state().index());
     }
-    keptFromMillis = request.keptFromMillis();
     mayLeaveGap = request.mayLeaveGap();
     Rounds present = rounds;
     if (present == null || !runs(present)) {
@@ -202,10 +251,6 @@ public final class Archivist {
 
   boolean mayLeaveGap() {
     return mayLeaveGap;
-  }
-
-  long keptFromMillis() {
-    return keptFromMillis;
   }
 
   CoordinatorClient leader() {

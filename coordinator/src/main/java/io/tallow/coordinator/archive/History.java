@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.procedures.Parallel;
+import io.tallow.coordinator.replica.Committed;
 import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.disk.backup.BackupFolder;
 import io.tallow.model.ErrorCode;
@@ -21,11 +22,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes the rounds of one history. They form <em>chains</em>: the first round of a chain
@@ -37,6 +41,10 @@ record History(ArchiveFolder folder, String id) {
       Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-([cg])");
   private static final Pattern DRAFT = Pattern.compile("\\d{1,18}-\\d{10}-\\p{XDigit}+");
   private static final Pattern MARKER = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
+  private static final int MOST_READ_AHEAD = 64;
+  private static final int SMALL_ROUND_BYTES = 128 << 10;
+  private static final CompletableFuture<Optional<String>> NO_DAMAGE =
+      completedFuture(Optional.empty());
   private static final Pattern LOAN = Pattern.compile("(\\d{1,18})-\\p{XDigit}+");
 
   /**
@@ -65,7 +73,18 @@ record History(ArchiveFolder folder, String id) {
     }
   }
 
-  record Marker(Chain chain, long round, long millis) {}
+  record Marker(Chain chain, long round, long millis) {
+    static Marker of(ArchiveState.Head head) {
+      return new Marker(Chain.of(head), head.round(), head.millis());
+    }
+
+    static Marker firstOf(Chain chain) {
+      return new Marker(chain, chain.first, chain.millis);
+    }
+  }
+
+  /** The rounds from {@code first} up to {@code end} may need a file that was found lost. */
+  record Damage(long first, long end) {}
 
   BackupFolder files() {
     return folder.files();
@@ -124,22 +143,29 @@ record History(ArchiveFolder folder, String id) {
 
   /** Any archivist may repeat this, since it writes the same bytes. */
   CompletableFuture<Done> publish(ArchiveState.Head head) {
-    return files()
-        .write(
-            fileOf(new Marker(Chain.of(head), head.round(), head.millis())),
-            head.file().getBytes(UTF_8));
+    return files().write(fileOf(Marker.of(head)), head.file().getBytes(UTF_8));
   }
 
-  private String fileOf(Marker marker) {
+  String fileOf(Marker marker) {
     return folderOf(marker.chain) + "/" + marker.round + "-" + marker.millis;
   }
 
   CompletableFuture<Round> read(Marker marker) {
-    return files().read(fileOf(marker)).thenCompose(name -> read(new String(name, UTF_8)));
+    return fileNamedBy(marker).thenCompose(this::read);
+  }
+
+  private CompletableFuture<String> fileNamedBy(Marker marker) {
+    return files().read(fileOf(marker)).thenApply(name -> new String(name, UTF_8));
   }
 
   CompletableFuture<Round> read(String file) {
-    return decode(file, Round.class)
+    return files().read(file).thenCompose(this::decodeRound);
+  }
+
+  private CompletableFuture<Round> decodeRound(byte[] bytes) {
+    return files()
+        .loop()
+        .offload(() -> Codec.decode(bytes, Round.class))
         .thenApply(round -> {
           if (round.format() > Round.FORMAT) {
             throw new TallowException(
@@ -151,60 +177,140 @@ record History(ArchiveFolder folder, String id) {
         });
   }
 
-  /** Those with numbers from {@code first}, which begins a chain, up to {@code end}. */
-  CompletableFuture<List<Round>> rounds(long first, long end) {
+  /**
+   * Visits the rounds from {@code first}, which begins a chain, up to {@code end}, until the
+   * visitor gives false. A chain may be larger than a heap, so only small rounds are read ahead.
+   */
+  CompletableFuture<Done> visit(
+      long first, long end, Function<Round, CompletableFuture<Boolean>> visitor) {
+    return markersOf(first, end)
+        .thenCompose(markers ->
+            Parallel.inTurn(
+                markers.stream().gather(Gatherers.windowFixed(MOST_READ_AHEAD)).toList(),
+                new Visit(this, visitor)::next));
+  }
+
+  private static final class Visit {
+    private final History history;
+    private final Function<Round, CompletableFuture<Boolean>> visitor;
+    private @Nullable Long lastMillis;
+    private boolean goesOn = true;
+
+    Visit(History history, Function<Round, CompletableFuture<Boolean>> visitor) {
+      this.history = history;
+      this.visitor = visitor;
+    }
+
+    CompletableFuture<?> next(List<Marker> markers) {
+      List<CompletableFuture<Map.Entry<String, Optional<byte[]>>>> ahead =
+          goesOn ? markers.stream().map(this::readIfSmall).toList() : List.of();
+      return Parallel.inTurn(
+          ahead, each -> goesOn ? each.thenCompose(this::see) : completedFuture(Done.DONE));
+    }
+
+    private CompletableFuture<Map.Entry<String, Optional<byte[]>>> readIfSmall(Marker marker) {
+      return history
+          .fileNamedBy(marker)
+          .thenCompose(file ->
+              history
+                  .files()
+                  .readIfShorterThan(file, SMALL_ROUND_BYTES)
+                  .thenApply(bytes -> Map.entry(file, bytes)));
+    }
+
+    private CompletableFuture<?> see(Map.Entry<String, Optional<byte[]>> file) {
+      return file.getValue()
+          .map(history::decodeRound)
+          .orElseGet(() -> history.read(file.getKey()))
+          .thenCompose(round -> {
+            if (lastMillis != null && lastMillis != round.previousMillis()) {
+              throw history.writtenTwice(round.number());
+            }
+            lastMillis = round.millis();
+            return visitor.apply(round);
+          })
+          .thenAccept(more -> goesOn = more);
+    }
+  }
+
+  private CompletableFuture<List<Marker>> markersOf(long first, long end) {
     return allChains()
         .thenCompose(chains ->
             Parallel.map(
                 files().loop(),
                 chains.stream().filter(each -> first <= each.first && each.first < end).toList(),
                 this::markers))
-        .thenCompose(listed -> {
+        .thenApply(listed -> {
           Map<Long, Marker> markers = new HashMap<>();
           listed.forEach(ofChain -> ofChain.forEach(each -> markers.put(each.round, each)));
-          return Parallel.map(
-              files().loop(),
-              LongStream.range(first, end).boxed().toList(),
-              number -> {
-                Marker marker = markers.get(number);
-                if (marker == null) {
-                  throw lacksMarker(number);
-                }
-                return read(marker);
-              });
-        })
-        .thenApply(this::requireLinked);
+          return LongStream.range(first, end)
+              .mapToObj(number ->
+                  Optional.ofNullable(markers.get(number)).orElseThrow(() -> lacksMarker(number)))
+              .toList();
+        });
   }
 
-  /** A clone that cannot be told from its original (S17) would write the same history. */
-  private List<Round> requireLinked(List<Round> rounds) {
-    for (int i = 1; i < rounds.size(); i++) {
-      if (rounds.get(i).previousMillis() != rounds.get(i - 1).millis()) {
-        throw files()
-            .unusable(
-                "round %d of history %s does not follow the one before it; two clusters have written it"
-                    .formatted(rounds.get(i).number(), id));
-      }
-    }
-    return rounds;
+  /** A clone and its original (S17) may both store one round before either sees the other's. */
+  private TallowException writtenTwice(long round) {
+    return files()
+        .unusable(
+            "round %d of history %s does not follow the one before it; two clusters have written it"
+                .formatted(round, id));
   }
 
-  private TallowException lacksMarker(long round) {
+  TallowException lacksMarker(long round) {
     return files()
         .unusable(
             "the marker of round %d is missing from %s"
                 .formatted(round, ArchiveFolder.chainsOf(id)));
   }
 
-  /** What the first of these rounds stored as a whole, and what the others added. */
-  CompletableFuture<Holdings> holdings(List<Round> rounds) {
-    return wholeHoldings(rounds.getFirst())
-        .thenApply(whole -> {
-          var holdings = new Holdings();
-          holdings.load(whole);
-          rounds.stream().skip(1).forEach(round -> holdings.load(round.holdings()));
-          return holdings;
-        });
+  /** Adds what a round holds: all of it for the first of a chain, and otherwise what is new. */
+  CompletableFuture<?> load(Round round, boolean isFirst, Holdings into) {
+    return (isFirst ? wholeHoldings(round) : completedFuture(round.holdings()))
+        .thenAccept(into::load);
+  }
+
+  /** The first of a round's own files that is missing or damaged. */
+  CompletableFuture<Optional<String>> findDamage(Marker marker) {
+    return damageIn(
+        fileOf(marker),
+        name ->
+            damageIn(
+                new String(name, UTF_8),
+                bytes ->
+                    decodeRound(bytes)
+                        .thenApply(Round::base)
+                        .thenCompose(base ->
+                            base == null
+                                ? NO_DAMAGE
+                                : damageIn(
+                                    base.catalog(),
+                                    _ -> damageIn(base.holdings(), _ -> NO_DAMAGE)))));
+  }
+
+  private CompletableFuture<Optional<String>> damageIn(
+      String file, Function<byte[], CompletableFuture<Optional<String>>> ifSound) {
+    return files()
+        .readIfSound(file)
+        .thenCompose(bytes -> bytes.map(ifSound).orElse(completedFuture(Optional.of(file))));
+  }
+
+  CompletableFuture<Done> noteDamage(Damage damage) {
+    return files()
+        .write(ArchiveFolder.damageOf(id) + "/" + damage.end + "-" + damage.first, new byte[] {1});
+  }
+
+  CompletableFuture<List<Damage>> damage() {
+    return files()
+        .list(ArchiveFolder.damageOf(id))
+        .thenApply(names ->
+            names.stream()
+                .map(MARKER::matcher)
+                .filter(Matcher::matches)
+                .map(parts ->
+                    new Damage(Long.parseLong(parts.group(2)), Long.parseLong(parts.group(1))))
+                .toList());
   }
 
   CompletableFuture<Holdings.Image> wholeHoldings(Round first) {
@@ -213,6 +319,30 @@ record History(ArchiveFolder folder, String id) {
 
   CompletableFuture<Long> floor() {
     return folder.floor(id);
+  }
+
+  /** The keep that its cluster had at its last round, or 0 if it has no round. */
+  CompletableFuture<Long> keepMillis() {
+    return chains()
+        .thenCompose(chains ->
+            chains.isEmpty()
+                ? completedFuture(0L)
+                : lastMarker(chains.getLast()).thenCompose(this::read).thenCompose(this::keepOf));
+  }
+
+  /** A round that does not follow a gap has the commit of the round before it. */
+  private CompletableFuture<Long> keepOf(Round round) {
+    CompletableFuture<ArchiveState> archive =
+        round.followsAGap()
+            ? files()
+                .read(requireNonNull(round.base()).catalog())
+                .thenCompose(bytes ->
+                    files()
+                        .loop()
+                        .offload(() ->
+                            requireNonNull(Committed.Snapshot.decode(bytes).cluster().archive())))
+            : files().loop().offload(round::lastArchiveState);
+    return archive.thenApply(ArchiveState::keepMillis);
   }
 
   /** Notes some of what an unfinished round has copied. */

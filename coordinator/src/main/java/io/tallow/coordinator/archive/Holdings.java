@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,18 @@ final class Holdings {
   void forgetLogs() {
     pieces.clear();
     ends.clear();
+  }
+
+  /** Has them copied anew, since some of their files are lost. */
+  void forgetRegions(Set<Long> regionIds) {
+    listings.keySet().removeIf(key -> regionIds.contains(key.regionId));
+    latest.keySet().removeAll(regionIds);
+  }
+
+  /** The same for a log. Only a round after a gap can do without its earlier entries. */
+  void forgetLog(long lease) {
+    pieces.remove(lease);
+    ends.remove(lease);
   }
 
   @Nullable Place listing(long regionId, ObjectName manifest) {

@@ -6,11 +6,13 @@ import io.tallow.procedure.Event;
 import io.tallow.procedure.Undo;
 import io.tallow.wire.Codec;
 import io.tallow.wire.LeaderTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Chooses among the checkpoints of one round. Only an entry with a cut has one (S26). */
@@ -21,6 +23,12 @@ final class Moments {
 
   /** The times of the nearest checkpoints on either side. */
   record Missing(long beforeMillis, long afterMillis) implements Found {}
+
+  /** The leader's clock leapt from the one time to the other. */
+  record Skipped(long fromMillis, long toMillis) implements Found {}
+
+  private static final Duration LEAST_LEAP = Duration.ofSeconds(1);
+  private static final Duration LONGEST_ELECTION = Duration.ofMinutes(1);
 
   private final Round round;
   private final List<Entry> entries;
@@ -45,14 +53,39 @@ final class Moments {
     return new Moment(round.stamp(), round.millis(), round.cut());
   }
 
-  /** The first checkpoint from that time on, unless a client's statement commits before it. */
-  static Found firstFrom(Round round, long millis) {
+  /**
+   * Gives one answer for each time that the leader's clock passed a time in this round: the first
+   * checkpoint from then on, unless a client's statement commits before it.
+   */
+  static List<Found> firstFrom(Round round, long millis) {
     var all = new Moments(round);
-    int first = (int) all.entries.stream().takeWhile(each -> each.wallMillis() < millis).count();
-    int next = all.nextWithCut(first);
-    return all.haveStatement(first, next)
-        ? all.missingAt(first)
-        : all.moments.get(next).orElseThrow();
+    return IntStream.rangeClosed(1, all.entries.size())
+        .filter(place -> all.millisAt(place - 1) < millis && millis <= all.millisAt(place))
+        .mapToObj(all::firstFrom)
+        .toList();
+  }
+
+  private Found firstFrom(int place) {
+    if (leaptTo(place)) {
+      return new Skipped(millisAt(place - 1), millisAt(place));
+    }
+    int next = nextWithCut(place);
+    return haveStatement(place, next) ? missingAt(place) : moments.get(next).orElseThrow();
+  }
+
+  private long millisAt(int place) {
+    return place == entries.size() ? round.millis() : entries.get(place).wallMillis();
+  }
+
+  /** A leader writes an entry every second, and its cuts are by its monotonic clock. */
+  private boolean leaptTo(int place) {
+    LeaderTime from = moments.get(place - 1).map(Moment::cut).orElse(null);
+    LeaderTime to = moments.get(place).map(Moment::cut).orElse(null);
+    long mostMillis =
+        from != null && to != null && from.clock() == to.clock()
+            ? 2 * TimeUnit.NANOSECONDS.toMillis(to.nanos() - from.nanos()) + LEAST_LEAP.toMillis()
+            : LONGEST_ELECTION.toMillis();
+    return millisAt(place) - millisAt(place - 1) > mostMillis;
   }
 
   /** Gives nothing if the procedure does not commit in this round. */

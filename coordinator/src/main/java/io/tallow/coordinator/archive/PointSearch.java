@@ -1,54 +1,28 @@
 package io.tallow.coordinator.archive;
 
+import static io.tallow.coordinator.archive.Kept.time;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.archive.History.Chain;
-import io.tallow.coordinator.archive.History.Marker;
+import io.tallow.coordinator.archive.Kept.Answer;
 import io.tallow.coordinator.procedures.Parallel;
 import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.wire.Archived.Point;
 import io.tallow.wire.Archived.Wish;
 import io.tallow.wire.Reports;
 import io.tallow.wire.runtime.Loop;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what an archive can restore, and the checkpoint that an operator means. */
 public record PointSearch(ArchiveFolder folder) {
-  /** The checkpoint, or else why one history does not have it. */
-  private record Answer(History history, @Nullable Point point, String lack) {}
-
-  private record Kept(History history, boolean isClaimed, List<Chain> chains) {
-    Answer at(long base, Round round, Moments.Moment moment) {
-      return new Answer(
-          history,
-          new Point(
-              history.id(), base, round.number(), moment.stamp(), moment.millis(), moment.cut()),
-          "");
-    }
-
-    Answer of(long base, Round round, Moments.Found found) {
-      return switch (found) {
-        case Moments.Moment moment -> at(base, round, moment);
-        case Moments.Missing(long before, long after) ->
-            lacks(
-                "has no moment between %s and %s, when the leader had changed or a storage node did not answer it; choose one of those with --at"
-                    .formatted(time(before), time(after)));
-      };
-    }
-
-    Answer lacks(String why) {
-      return new Answer(history, null, why);
-    }
-  }
-
   public CompletableFuture<List<Reports.History>> list() {
     return histories()
         .thenCompose(all ->
@@ -58,24 +32,58 @@ public record PointSearch(ArchiveFolder folder) {
                 each ->
                     stretches(each)
                         .thenApply(found ->
-                            new Reports.History(each.history.id(), each.isClaimed, found))));
+                            new Reports.History(each.history().id(), each.isClaimed(), found))));
+  }
+
+  /** The longest among its histories, or 0 if none has a round. */
+  public CompletableFuture<Long> keepMillis() {
+    var longest = new AtomicLong();
+    return folder
+        .histories()
+        .thenCompose(ids ->
+            Parallel.inTurn(
+                ids,
+                id ->
+                    new History(folder, id)
+                        .keepMillis()
+                        .thenAccept(keep -> longest.accumulateAndGet(keep, Math::max))))
+        .thenApply(_ -> longest.get());
   }
 
   private CompletableFuture<List<Reports.Stretch>> stretches(Kept kept) {
     List<List<Chain>> unbroken = new ArrayList<>();
-    for (Chain chain : kept.chains) {
-      if (unbroken.isEmpty() || chain.followsAGap()) {
+    for (Chain chain : kept.chains()) {
+      if (unbroken.isEmpty()
+          || chain.followsAGap()
+          || isAfterAStep(unbroken.getLast().getLast(), chain)) {
         unbroken.add(new ArrayList<>());
       }
       unbroken.getLast().add(chain);
     }
-    return Parallel.map(
-        loop(),
-        unbroken,
-        chains ->
-            kept.history
-                .lastMarker(chains.getLast())
-                .thenApply(last -> new Reports.Stretch(chains.getFirst().millis(), last.millis())));
+    return kept.history()
+        .damage()
+        .thenCompose(damage ->
+            Parallel.map(
+                loop(),
+                unbroken,
+                chains ->
+                    kept.history()
+                        .lastMarker(chains.getLast())
+                        .thenApply(last ->
+                            new Reports.Stretch(
+                                chains.getFirst().millis(),
+                                last.millis(),
+                                damage.stream()
+                                    .anyMatch(each ->
+                                        each.first() <= last.round()
+                                            && chains.getFirst().first() < each.end())))));
+  }
+
+  /** A round that takes longer than the entries are kept is followed by a gap. */
+  private static boolean isAfterAStep(Chain before, Chain chain) {
+    long millis = chain.millis() - before.millis();
+    return millis < 0
+        || millis > Rounds.LONGEST_CHAIN.plus(RecentEntries.KEPT_FOR).multipliedBy(2).toMillis();
   }
 
   /** Those that have a claim or a round. */
@@ -97,21 +105,21 @@ public record PointSearch(ArchiveFolder folder) {
                       .thenApply(
                           chains -> new Kept(history, found.getValue().contains(id), chains));
                 }))
-        .thenApply(
-            all -> all.stream().filter(each -> each.isClaimed || !each.chains.isEmpty()).toList());
+        .thenApply(all ->
+            all.stream().filter(each -> each.isClaimed() || !each.chains().isEmpty()).toList());
   }
 
   /** {@code own} is the cluster's history, if its archive is in this folder. */
   CompletableFuture<Point> find(Wish wish, @Nullable String own) {
     return histories()
         .thenCompose(all -> {
-          if (all.stream().allMatch(each -> each.chains.isEmpty())) {
+          if (all.stream().allMatch(each -> each.chains().isEmpty())) {
             throw folder.files().unusable("it holds no complete round of an archive");
           }
           String id = wish.history() != null ? wish.history() : implied(wish, own, all);
           return find(
               all.stream()
-                  .filter(each -> each.history.id().equals(id) && !each.chains.isEmpty())
+                  .filter(each -> each.history().id().equals(id) && !each.chains().isEmpty())
                   .findAny()
                   .orElseThrow(() ->
                       folder
@@ -121,10 +129,11 @@ public record PointSearch(ArchiveFolder folder) {
               wish);
         })
         .thenApply(answer -> {
-          if (answer.point == null) {
-            throw folder.files().unusable("history " + answer.history.id() + " " + answer.lack);
+          Point point = answer.point();
+          if (point == null) {
+            throw folder.files().unusable("history " + answer.history() + " " + answer.lack());
           }
-          return answer.point;
+          return point;
         });
   }
 
@@ -134,19 +143,19 @@ public record PointSearch(ArchiveFolder folder) {
    */
   private String implied(Wish wish, @Nullable String own, List<Kept> listed) {
     List<Kept> all =
-        listed.stream().filter(each -> !ArchiveFolder.isReaders(each.history.id())).toList();
+        listed.stream().filter(each -> !ArchiveFolder.isReaders(each.history().id())).toList();
     if (own != null
-        && all.stream().noneMatch(each -> each.isClaimed && !each.history.id().equals(own))) {
+        && all.stream().noneMatch(each -> each.isClaimed() && !each.history().id().equals(own))) {
       return own;
     } else if (own == null && all.size() == 1 && wish.beforeProcedure() == 0) {
-      return all.getFirst().history.id();
+      return all.getFirst().history().id();
     }
     throw folder
         .files()
         .unusable(
             "name one of its histories with --history: %s (%s); tallow backups shows their times"
                 .formatted(
-                    all.stream().map(each -> each.history.id()).collect(Collectors.joining(", ")),
+                    all.stream().map(each -> each.history().id()).collect(Collectors.joining(", ")),
                     own == null
                         ? "this cluster does not archive there"
                         : "this cluster's is " + own));
@@ -154,68 +163,24 @@ public record PointSearch(ArchiveFolder folder) {
 
   private CompletableFuture<Answer> find(Kept kept, Wish wish) {
     if (wish.atMillis() != null) {
-      return at(kept, wish.atMillis());
+      return new TimeSearch(kept, wish.atMillis(), wish.leastRound()).find();
     } else if (wish.beforeProcedure() != 0) {
       return before(kept, wish.beforeProcedure());
     }
-    return kept.history
-        .lastMarker(kept.chains.getLast())
+    return kept.history()
+        .lastMarker(kept.chains().getLast())
         .thenCompose(last ->
             last.round() < wish.leastRound()
                 ? completedFuture(
                     kept.lacks(
                         "lacks the marker of round %d, and reaches only to %s; wait until this copy of the folder is whole, or leave out @%1$d to do without the later writes"
                             .formatted(wish.leastRound(), time(last.millis()))))
-                : own(kept, last));
-  }
-
-  private static CompletableFuture<Answer> own(Kept kept, Marker marker) {
-    return kept.history
-        .read(marker)
-        .thenApply(round -> kept.at(marker.chain().first(), round, Moments.own(round)));
-  }
-
-  /** The first checkpoint from that time on, so that it has every write acknowledged by then. */
-  private static CompletableFuture<Answer> at(Kept kept, long millis) {
-    int count = (int) kept.chains.stream().takeWhile(each -> each.millis() <= millis).count();
-    if (count == 0) {
-      return completedFuture(kept.lacks("begins only at " + time(kept.chains.getFirst().millis())));
-    }
-    Chain chain = kept.chains.get(count - 1);
-    Optional<Chain> next = kept.chains.stream().skip(count).findFirst();
-    return markersWithNext(kept.history, chain, next)
-        .thenCompose(markers -> {
-          Optional<Marker> found =
-              markers.stream().filter(each -> each.millis() >= millis).findFirst();
-          if (found.isEmpty()) {
-            String last = time(markers.isEmpty() ? chain.millis() : markers.getLast().millis());
-            return completedFuture(
-                kept.lacks(
-                    next.map(later -> "has a gap from " + last + " to " + time(later.millis()))
-                        .orElse("reaches only to " + last)));
-          }
-          return found.get().round() == chain.first()
-              ? own(kept, found.get())
-              : kept.history
-                  .read(found.get())
-                  .thenApply(
-                      round -> kept.of(chain.first(), round, Moments.firstFrom(round, millis)));
-        });
-  }
-
-  /** The first round of the next chain also ends this one, unless a gap lies between. */
-  private static CompletableFuture<List<Marker>> markersWithNext(
-      History history, Chain chain, Optional<Chain> next) {
-    Stream<Marker> last =
-        next.stream()
-            .filter(each -> !each.followsAGap())
-            .map(each -> new Marker(each, each.first(), each.millis()));
-    return history.markers(chain).thenApply(own -> Stream.concat(own.stream(), last).toList());
+                : kept.own(last));
   }
 
   private CompletableFuture<Answer> before(Kept kept, long procedure) {
     int count =
-        (int) kept.chains.stream().takeWhile(each -> each.nextProcedure() <= procedure).count();
+        (int) kept.chains().stream().takeWhile(each -> each.nextProcedure() <= procedure).count();
     return count == 0
         ? completedFuture(kept.lacks("begins only after the start of procedure " + procedure))
         : before(kept, procedure, count - 1);
@@ -223,22 +188,29 @@ public record PointSearch(ArchiveFolder folder) {
 
   /** Searches the chain in which the procedure began, and then the later ones. */
   private CompletableFuture<Answer> before(Kept kept, long procedure, int number) {
-    Chain chain = kept.chains.get(number);
-    Optional<Chain> next = kept.chains.stream().skip(number + 1L).findFirst();
+    Chain chain = kept.chains().get(number);
+    Optional<Chain> next = kept.chains().stream().skip(number + 1L).findFirst();
     CompletableFuture<Long> end =
-        next.isPresent()
-            ? completedFuture(next.get().first() + 1)
-            : kept.history.lastMarker(chain).thenApply(last -> last.round() + 1);
-    return end.thenCompose(until -> kept.history.rounds(chain.first(), until))
-        .thenCompose(rounds ->
-            loop()
-                .offload(() ->
-                    rounds.stream()
-                        .skip(1)
-                        .flatMap(round ->
-                            Moments.beforeCommit(round, procedure).stream()
-                                .map(moment -> kept.of(chain.first(), round, moment)))
-                        .findFirst()))
+        next.filter(each -> !each.followsAGap())
+            .map(each -> completedFuture(each.first() + 1))
+            .orElseGet(() -> kept.history().lastMarker(chain).thenApply(last -> last.round() + 1));
+    List<Answer> answers = new ArrayList<>();
+    return end.thenCompose(until ->
+            kept.history()
+                .visit(
+                    chain.first(),
+                    until,
+                    round ->
+                        round.number() == chain.first()
+                            ? completedFuture(true)
+                            : loop()
+                                .offload(() -> Moments.beforeCommit(round, procedure))
+                                .thenApply(moment -> {
+                                  moment.ifPresent(each ->
+                                      answers.add(kept.of(chain.first(), round.number(), each)));
+                                  return moment.isEmpty();
+                                })))
+        .thenApply(_ -> answers.stream().findFirst())
         .thenCompose(found -> {
           if (found.isPresent()) {
             return completedFuture(found.get());
@@ -252,10 +224,6 @@ public record PointSearch(ArchiveFolder folder) {
           }
           return before(kept, procedure, number + 1);
         });
-  }
-
-  private static String time(long millis) {
-    return Instant.ofEpochMilli(millis).toString();
   }
 
   private Loop loop() {

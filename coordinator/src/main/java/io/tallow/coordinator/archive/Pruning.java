@@ -3,6 +3,7 @@ package io.tallow.coordinator.archive;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.archive.History.Chain;
+import io.tallow.coordinator.archive.History.Marker;
 import io.tallow.coordinator.procedures.Parallel;
 import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.disk.backup.BackupFolder;
@@ -58,6 +59,12 @@ final class Pruning {
 
   private static final Pattern NUMBERED = Pattern.compile("(\\d{1,18})(-.*)?");
 
+  /**
+   * @param oldest the first round that is still there. Chains are deleted last, so it also shows a
+   *     sweep that was cut short.
+   */
+  private record Survey(Timeline timeline, long floor, long oldest) {}
+
   private final Archivist archivist;
   private final History own;
   private final Runnable requireAppointment;
@@ -98,14 +105,15 @@ final class Pruning {
     }
   }
 
+  /** A history claims before it writes, so those that lack a claim now have been forgotten. */
   private CompletableFuture<?> prune() {
     Map<String, Long> floors = new TreeMap<>();
     return own.folder()
         .histories()
-        // A history claims before it writes, so those that lack a claim now have been forgotten.
         .thenCompose(ids ->
             ifAlone(() ->
-                Parallel.map(loop, ids, id -> raiseFloor(history(id), floors))
+                Parallel.map(loop, ids, id -> survey(history(id)))
+                    .thenCompose(all -> raiseFloors(all, floors))
                     .thenCompose(due ->
                         due.contains(true)
                             ? publishAndSweep(floors)
@@ -117,13 +125,14 @@ final class Pruning {
     roundsToAwait = 2;
     freshRound = new CompletableFuture<>();
     Set<String> marked = new HashSet<>();
-    return freshRound
-        .thenCompose(_ -> forEach(floors, this::publish))
-        .thenCompose(_ ->
-            ifAlone(() ->
-                forEach(floors, (history, floor) -> mark(history, floor, marked))
-                    .thenCompose(
-                        _ -> forEach(floors, (history, floor) -> sweep(history, floor, marked)))));
+    Supplier<CompletableFuture<Done>> markAndSweep =
+        () ->
+            forEach(floors, (history, floor) -> mark(history, floor, marked))
+                .thenCompose(
+                    _ -> forEach(floors, (history, floor) -> sweep(history, floor, marked)));
+    // A cluster whose history was forgotten while it runs has claimed it again by then.
+    return freshRound.thenCompose(
+        _ -> ifAlone(() -> forEach(floors, this::publish).thenCompose(_ -> ifAlone(markAndSweep))));
   }
 
   private CompletableFuture<Done> ifAlone(Supplier<CompletableFuture<Done>> work) {
@@ -133,56 +142,67 @@ final class Pruning {
             claims -> claims.equals(List.of(own.id())) ? work.get() : completedFuture(Done.DONE));
   }
 
-  /** Notes the history's floor. Gives whether anything lies below it. */
-  private CompletableFuture<Boolean> raiseFloor(History history, Map<String, Long> floors) {
+  private CompletableFuture<Survey> survey(History history) {
     return history
         .floor()
         .thenCombine(history.allChains(), Map::entry)
         .thenCompose(found -> {
           List<Chain> chains = found.getValue();
-          long present =
-              Math.max(found.getKey(), archivist.archive().floorOf(history.id()).round());
-          return wantedFloor(
-                  history, chains.stream().filter(each -> each.first() >= present).toList())
-              .thenCompose(wanted ->
-                  wanted.isEmpty() || wanted.get().round() <= present
-                      ? completedFuture(present)
-                      : archivist
-                          .leader()
-                          .call(
-                              new CoordinatorRequest.RaiseFloor(own.id(), wanted.get()), CALL_LIMIT)
-                          .thenApply(permit -> permit.granted() ? wanted.get().round() : present))
+          long floor = Math.max(found.getKey(), archivist.archive().floorOf(history.id()).round());
+          List<Chain> kept = chains.stream().filter(each -> each.first() >= floor).toList();
+          CompletableFuture<List<Marker>> last =
+              kept.isEmpty() ? completedFuture(List.of()) : history.markers(kept.getLast());
+          return last.thenApply(markers ->
+              new Survey(
+                  Timeline.of(history, kept, markers.reversed().stream().findFirst()),
+                  floor,
+                  chains.isEmpty() ? floor : chains.getFirst().first()));
+        });
+  }
+
+  /** Notes each history's floor, and gives for each whether anything lies below it. */
+  private CompletableFuture<List<Boolean>> raiseFloors(List<Survey> all, Map<String, Long> floors) {
+    List<Timeline> timelines = all.stream().map(Survey::timeline).toList();
+    Timeline ours =
+        timelines.stream()
+            .filter(each -> each.history().id().equals(own.id()) && !each.marks().isEmpty())
+            .findAny()
+            .orElseThrow(() -> own.folder().lacksClaim(own.id()));
+    Map<String, Long> ages =
+        Timeline.sinceTheirEnds(timelines, ours, archivist.archive().keepMillis());
+    return Parallel.map(
+        loop,
+        all,
+        each -> {
+          String id = each.timeline.history().id();
+          return raise(
+                  each.floor, wantedFloor(each.timeline, ages.getOrDefault(id, Long.MAX_VALUE)))
               .thenApply(floor -> {
-                floors.put(history.id(), floor);
-                // Chains are deleted last, so they also show a sweep that was cut short.
-                return chains.isEmpty() ? floor > present : chains.getFirst().first() < floor;
+                floors.put(id, floor);
+                return each.oldest < floor;
               });
         });
   }
 
-  private CompletableFuture<Optional<Floor>> wantedFloor(History history, List<Chain> kept) {
-    long from = archivist.keptFromMillis();
-    Optional<Floor> within =
-        kept.isEmpty()
-                || kept.getFirst().millis()
-                    > from - archivist.archive().keepMillis() / SHARE_OF_KEEP
-            ? Optional.empty()
-            : kept.stream()
-                .takeWhile(each -> each.millis() <= from)
-                .reduce((_, later) -> later)
-                .map(chain -> new Floor(history.id(), chain.first(), chain.millis()));
-    if (history.id().equals(own.id())) {
-      return completedFuture(within);
+  private CompletableFuture<Long> raise(long present, Optional<Floor> wanted) {
+    return wanted.isEmpty() || wanted.get().round() <= present
+        ? completedFuture(present)
+        : archivist
+            .leader()
+            .call(new CoordinatorRequest.RaiseFloor(own.id(), wanted.get()), CALL_LIMIT)
+            .thenApply(permit -> permit.granted() ? wanted.get().round() : present);
+  }
+
+  private Optional<Floor> wantedFloor(Timeline timeline, long sinceItsEnd) {
+    String id = timeline.history().id();
+    long keep = archivist.archive().keepMillis();
+    if (sinceItsEnd >= keep) {
+      return Optional.of(new Floor(id, ABOVE_ALL, 0));
     }
-    var nothing = Optional.of(new Floor(history.id(), ABOVE_ALL, 0));
-    return kept.isEmpty()
-        ? completedFuture(nothing)
-        : history
-            .markers(kept.getLast())
-            .thenApply(last ->
-                (last.isEmpty() ? kept.getLast().millis() : last.getLast().millis()) < from
-                    ? nothing
-                    : within);
+    return timeline
+        .lastChainOlderThan(keep + keep / SHARE_OF_KEEP - sinceItsEnd)
+        .flatMap(_ -> timeline.lastChainOlderThan(keep - sinceItsEnd))
+        .map(chain -> new Floor(id, chain.first(), chain.millis()));
   }
 
   private CompletableFuture<?> publish(History history, long floor) {
@@ -198,8 +218,15 @@ final class Pruning {
     }
     long first = Math.max(1, floor);
     return history
-        .rounds(first, first + 1)
-        .thenCompose(rounds -> history.wholeHoldings(rounds.getFirst()))
+        .allChains()
+        .thenCompose(chains ->
+            history.read(
+                chains.stream()
+                    .filter(each -> each.first() == first)
+                    .findAny()
+                    .map(Marker::firstOf)
+                    .orElseThrow(() -> history.lacksMarker(first))))
+        .thenCompose(history::wholeHoldings)
         .thenCombine(
             history.loansFrom(first),
             (whole, loans) -> {
@@ -248,6 +275,8 @@ final class Pruning {
             _ -> deleteBelow(files, ArchiveFolder.draftsOf(history.id()), floor, Set.of(), false))
         .thenCompose(
             _ -> deleteBelow(files, ArchiveFolder.loansOf(history.id()), floor, Set.of(), false))
+        .thenCompose(
+            _ -> deleteBelow(files, ArchiveFolder.damageOf(history.id()), floor, Set.of(), false))
         .thenCompose(_ -> history.allChains())
         .thenCompose(chains ->
             Parallel.inTurn(

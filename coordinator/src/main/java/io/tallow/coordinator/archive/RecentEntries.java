@@ -91,6 +91,11 @@ final class RecentEntries {
     weight = 0;
   }
 
+  /** Whether a round should begin now, so that it ends before any entry must go. */
+  boolean areFillingUp() {
+    return weight > MOST_BYTES / 8;
+  }
+
   boolean reachBackTo(ArchiveState.Head round) {
     return !noted.isEmpty() && noted.getFirst().sequence == round.sequence() + 1;
   }

@@ -1,6 +1,10 @@
 package io.tallow.coordinator.archive;
 
+import io.tallow.coordinator.replica.Entry;
+import io.tallow.coordinator.state.Change;
 import io.tallow.model.version.Since;
+import io.tallow.wire.ArchiveState;
+import io.tallow.wire.Codec;
 import io.tallow.wire.LeaderTime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,5 +42,16 @@ public record Round(
 
   boolean followsAGap() {
     return firstStamp == 0;
+  }
+
+  ArchiveState lastArchiveState() {
+    for (byte[] entry : entries.reversed()) {
+      for (Change change : Codec.decode(entry, Entry.class).changes().reversed()) {
+        if (change instanceof Change.ArchiveSet(ArchiveState archive)) {
+          return archive;
+        }
+      }
+    }
+    throw new IllegalStateException("round " + number + " lacks the commit of the one before it");
   }
 }

@@ -3,14 +3,12 @@ package io.tallow.coordinator.archive;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tallow.coordinator.archive.RecentEntries.Noted;
 import io.tallow.coordinator.procedures.Parallel;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
-import io.tallow.coordinator.state.Leases;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -45,8 +43,10 @@ final class RoundCopies {
   private static final int REGIONS_A_REQUEST = 128;
   private static final Duration END_LIMIT = Duration.ofSeconds(1);
 
-  /** Short, so that the death of a node is soon met. A live one is asked again. */
-  private static final Duration COPY_LIMIT = Duration.ofSeconds(2);
+  /** A piece of a log is a few megabytes, and the objects of one request may be a hundred. */
+  private static final Duration PATIENCE_WITH_A_LOG = Duration.ofSeconds(6);
+
+  private static final Duration PATIENCE_WITH_OBJECTS = Duration.ofSeconds(20);
 
   private final Archivist archivist;
   private final Rounds rounds;
@@ -145,10 +145,12 @@ final class RoundCopies {
     }
     List<Segment> segments =
         end.segments().stream().filter(each -> each.endEntry() > first).toList();
-    var request =
-        new ArchiveRequest.ArchiveLog(
-            rounds.destination(round), lease, first, end.entry(), segments);
-    return ask(workerFor(lease), request)
+    return rounds
+        .workers()
+        .run(
+            lease,
+            PATIENCE_WITH_A_LOG,
+            to -> new ArchiveRequest.ArchiveLog(to, lease, first, end.entry(), segments))
         .thenCompose(piece -> {
           holdings.add(piece);
           rounds.madeProgress("copying logs");
@@ -194,10 +196,13 @@ final class RoundCopies {
 
   /** Takes the versions of some regions of one owner, and asks until all are copied. */
   private CompletableFuture<Done> copyRegions(List<List<Region>> regions) {
-    var request =
-        new ArchiveRequest.ArchiveRegions(
-            rounds.destination(round), regions.stream().map(this::wanted).toList());
-    return ask(workerFor(regions.getFirst().getLast().lease()), request)
+    List<Wanted> wanted = regions.stream().map(this::wanted).toList();
+    return rounds
+        .workers()
+        .run(
+            regions.getFirst().getLast().lease(),
+            PATIENCE_WITH_OBJECTS,
+            to -> new ArchiveRequest.ArchiveRegions(to, wanted))
         .thenCompose(copies ->
             copies.borrows()
                 ? rounds.noteLoan(round, copies).thenApply(_ -> copies)
@@ -260,31 +265,5 @@ final class RoundCopies {
     Archived.Place own = holdings.latestListing(regionId);
     Long parent = parents.get(regionId);
     return own != null || parent == null ? own : earlierListing(parent);
-  }
-
-  /** Regions are spread evenly, so their owners are the first choice. Any storage node will do. */
-  private long workerFor(long owner) {
-    Leases leases = archivist.state().leases();
-    if (leases.findLive(owner) != null) {
-      return owner;
-    }
-    List<Lease> live = leases.all().stream().filter(Lease::isLive).toList();
-    if (live.isEmpty()) {
-      throw new TallowException(ErrorCode.UNAVAILABLE, "no storage node is up");
-    }
-    return live.get(archivist.loop().random().nextInt(live.size())).id();
-  }
-
-  private <R> CompletableFuture<R> ask(long worker, ArchiveRequest<R> request) {
-    rounds.requireAppointment();
-    long began = archivist.loop().nanoTime();
-    return archivist
-        .network()
-        .call(archivist.state().addressOf(worker), request, COPY_LIMIT)
-        .exceptionallyCompose(failure ->
-            archivist.loop().nanoTime() - began >= COPY_LIMIT.toNanos()
-                    && archivist.state().leases().findLive(worker) != null
-                ? ask(worker, request)
-                : failedFuture(failure));
   }
 }

@@ -1,16 +1,18 @@
 package io.tallow.coordinator.archive;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.coordinator.archive.FolderCheck.Verdict;
 import io.tallow.coordinator.archive.History.Chain;
 import io.tallow.coordinator.archive.RecentEntries.Noted;
 import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.Feature;
 import io.tallow.wire.ArchiveRequest;
+import io.tallow.wire.ArchiveRequest.Loss;
 import io.tallow.wire.ArchiveState;
 import io.tallow.wire.ArchiveState.Head;
 import io.tallow.wire.ArchivistRequest;
@@ -22,9 +24,11 @@ import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,14 +36,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the rounds of one history, for as long as this coordinator is the archivist (S27). A round
- * picks a checkpoint, has the logs and then the objects copied, stores an index, commits, and
- * writes its marker. A try that fails is followed by one at a later checkpoint, which keeps its
- * files.
+ * checks the folder, picks a checkpoint, has the logs and then the objects copied, stores an index,
+ * commits, and writes its marker. A try that fails is followed by one at a later checkpoint, which
+ * keeps its files.
  */
 final class Rounds {
   private static final Logger LOG = LoggerFactory.getLogger(Rounds.class);
-  private static final Duration PERIOD = Duration.ofSeconds(10);
-  private static final Duration LONGEST_CHAIN = Duration.ofMinutes(10);
+  static final Duration PERIOD = Duration.ofSeconds(10);
+  static final Duration LONGEST_CHAIN = Duration.ofMinutes(10);
+
+  /** A restore replays a chain's Raft entries, which hold the rows of upserts and blocks. */
+  private static final long MOST_CHAIN_BYTES = 64 << 20;
+
   private static final int LEAST_CHAINS_KEPT = 4;
   private static final int MOST_FAILURES = 4;
   private static final Backoff AFTER_FAILURE =
@@ -49,12 +57,18 @@ final class Rounds {
   /** A read also fails while disk nodes restart, which is no reason for a gap. */
   private static final Duration PATIENCE_WITH_LOSS = Duration.ofSeconds(8);
 
+  private static final String ENTRIES_GONE =
+      "no coordinator still had the changes of that time: the archive was stopped or too far behind, or all had restarted";
+
   /** One try at a round. */
   private static final class Try {
     final long began;
+    long capturedAt;
+    List<Loss> mends = List.of();
     long logsFrom;
     final long objectsFrom;
     boolean hasLogs;
+    boolean isStoring;
 
     Try(long began, long pinnedFrom) {
       this.began = began;
@@ -67,12 +81,22 @@ final class Rounds {
   private final Loop loop;
   private final History history;
   private final Pruning pruning;
+  private final Workers workers;
+  private final Inspector inspector;
 
   /** They build on {@link #head}. */
   private @Nullable Holdings holdings;
 
+  /** False while they are being made anew, because the folder has lost the head. */
+  private boolean holdingsNeedHead;
+
+  /** The losses that the holdings have forgotten, so that each try keeps what it has copied. */
+  private List<Loss> forgotten = List.of();
+
+  private long firstDamaged;
   private @Nullable Head head;
   private @Nullable Try present;
+  private boolean isSilenced;
   private boolean wouldLeaveGap;
   private boolean leavesGap;
   private @Nullable String gapCause;
@@ -80,7 +104,9 @@ final class Rounds {
   private long progressAt;
   private int failures;
   private int drafts;
-  private long publishedMillis;
+  private @Nullable Head published;
+  private long takenRound;
+  private Loop.@Nullable Timer pause;
   private List<String> otherClaims = List.of();
   private String activity = "starting";
   private @Nullable String error;
@@ -90,6 +116,12 @@ final class Rounds {
     loop = archivist.loop();
     history = new History(new ArchiveFolder(loop, archive.folder()), archive.history());
     pruning = new Pruning(archivist, history, this::requireAppointment);
+    workers = new Workers(archivist, this::destination, this::requireAppointment);
+    inspector = new Inspector(archivist, history, workers);
+  }
+
+  Workers workers() {
+    return workers;
   }
 
   String history() {
@@ -97,13 +129,24 @@ final class Rounds {
   }
 
   ArchivistRequest.Progress progress() {
+    if (pause == null
+        && (present == null || present.isStoring)
+        && archivist.silence().hasLasted(history.folder(), progressAt)) {
+      error = history.files().unusable("it does not answer").getMessage();
+      isSilenced = true;
+    }
     return new ArchivistRequest.Progress(
         archivist.state().index(),
-        publishedMillis,
+        published == null ? 0 : published.millis(),
         otherClaims,
         activity,
-        error != null ? error : pruning.error(),
-        stance());
+        Stream.of(error, inspector.error(), workers.error(), pruning.error())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null),
+        stance(),
+        takenRound,
+        inspector.checkedStamp());
   }
 
   /**
@@ -113,42 +156,69 @@ final class Rounds {
     if (wouldLeaveGap) {
       return ArchivistRequest.Stance.WOULD_LEAVE_GAP;
     }
-    return failures >= MOST_FAILURES && missingSince == null
+    return isSilenced || (failures >= MOST_FAILURES && missingSince == null)
         ? ArchivistRequest.Stance.IS_STUCK
         : ArchivistRequest.Stance.GOES_ON;
   }
 
-  /** Another coordinator may still have the entries that this one lacks. */
-  private boolean shouldGiveWay() {
-    Head last = archivist.archive().head();
-    return last != null
-        && !leavesGap
-        && continuesFrom() == 0
+  /** Another coordinator may still have the entries that this one lacks, or see the last round. */
+  private boolean shouldGiveWay(Verdict verdict) {
+    return !leavesGap
         && !archivist.mayLeaveGap()
-        && TimeUnit.NANOSECONDS.toMillis(loop.wallNanos()) - last.millis()
-            < RecentEntries.KEPT_FOR.toMillis();
+        && (verdict == Verdict.IS_BEHIND || (continuesFrom() == 0 && archivist.hasRecentHead()));
   }
 
   void run() {
+    pause = null;
     if (!archivist.runs(this)) {
       return;
     }
     long began = loop.nanoTime();
     madeProgress("reaching the folder");
-    completedFuture(Done.DONE)
-        .thenCompose(_ -> checkClaim())
-        .thenCompose(_ -> {
-          wouldLeaveGap = shouldGiveWay();
-          return wouldLeaveGap
-              ? completedFuture(Done.DONE)
-              : resume().thenCompose(this::copy).thenApply(_ -> Done.DONE);
+    ArchiveState archive = archivist.archive();
+    // The reply to its own commit can come before the entry.
+    Head last = nextRound() > archive.nextRound() ? head : archive.head();
+    completedFuture(new FolderCheck(history, archive, last))
+        .thenCompose(FolderCheck::run)
+        .thenCompose(found -> {
+          otherClaims = found.otherClaims();
+          return goOnFrom(last, found.verdict());
         })
         .whenComplete((_, failure) -> {
           present = null;
           activity = "waiting for the next round";
-          loop.schedule(
-              failure == null ? succeeded(began) : failed(TallowException.of(failure)), this::run);
+          pause =
+              loop.schedule(
+                  failure == null ? succeeded(began) : failed(TallowException.of(failure)),
+                  this::run);
         });
+  }
+
+  /** Begins the next round now, unless one is under way or has just failed. */
+  void hurry() {
+    if (pause != null && failures == 0 && !wouldLeaveGap) {
+      pause.cancel();
+      run();
+    }
+  }
+
+  private CompletableFuture<?> goOnFrom(@Nullable Head last, Verdict verdict) {
+    requireAppointment();
+    takenRound = verdict != Verdict.IS_TAKEN ? 0 : last == null ? 1 : last.round() + 1;
+    if (takenRound != 0) {
+      throw history
+          .files()
+          .unusable(
+              "another cluster has gone on with history " + history.id() + ", or has pruned it");
+    }
+    published = verdict == Verdict.IS_BEHIND ? null : last;
+    wouldLeaveGap = shouldGiveWay(verdict);
+    if (wouldLeaveGap) {
+      return completedFuture(Done.DONE);
+    }
+    workers.review();
+    return resume(last, verdict)
+        .thenCompose(held -> mend(held, verdict).thenCompose(mends -> copy(held, mends)));
   }
 
   private Duration succeeded(long began) {
@@ -176,77 +246,91 @@ final class Rounds {
   }
 
   private void leaveGap(TallowException cause) {
-    if (!leavesGap) {
-      gapCause = cause.getMessage();
+    leaveGap(cause.getMessage());
+  }
+
+  private void leaveGap(@Nullable String cause) {
+    if (gapCause == null) {
+      gapCause = cause;
     }
     leavesGap = true;
   }
 
-  /** A history's claim comes before all its files, and before it reads another's floor. */
-  private CompletableFuture<?> checkClaim() {
-    ArchiveState archive = archivist.archive();
-    CompletableFuture<Done> claimed =
-        archive.head() == null && holdings == null
-            ? history.folder().reserve().thenCompose(_ -> history.folder().claim(history.id()))
-            : completedFuture(Done.DONE);
-    return claimed
-        .thenCompose(_ -> history.folder().requireClaim(history.id()))
-        .thenAccept(
-            claims -> otherClaims = claims.stream().filter(id -> !id.equals(history.id())).toList())
-        .thenCompose(_ -> history.floor())
-        .thenAccept(floor -> {
-          // It was forgotten before its first round, and has claimed again since.
-          if (floor > archive.nextRound()) {
-            throw history
-                .files()
-                .unusable(
-                    "history " + history.id() + " was forgotten; run tallow archive start again");
-          }
-        });
-  }
-
   /** Takes up the last round, which may be another archivist's, or one whose reply was lost. */
-  private CompletableFuture<Holdings> resume() {
-    requireAppointment();
-    ArchiveState archive = archivist.archive();
-    Head latest = archive.head();
-    if (holdings != null && archive.nextRound() <= nextRound()) {
-      return publish().thenApply(_ -> requireNonNull(holdings));
+  private CompletableFuture<Holdings> resume(@Nullable Head last, Verdict verdict) {
+    boolean isLost = verdict == Verdict.IS_BEHIND;
+    if (holdings != null && Objects.equals(last, head) && !(isLost && holdingsNeedHead)) {
+      return completedFuture(holdings);
     }
     holdings = null;
-    head = latest;
+    forgotten = List.of();
+    head = last;
     leavesGap = false;
-    return publish()
-        .thenCompose(_ -> latest != null ? load(latest) : borrow(archive.origin()))
-        .thenCombine(
-            history.drafts(nextRound()),
-            (loaded, found) -> {
-              found.forEach(loaded::add);
-              drafts = found.size();
-              return loaded;
-            })
+    gapCause = null;
+    holdingsNeedHead = !isLost;
+    CompletableFuture<Holdings> earlier =
+        isLost
+            ? completedFuture(new Holdings())
+            : last != null ? load(last) : borrow(archivist.archive().origin());
+    return earlier
         .exceptionally(failure -> {
           TallowException refusal = TallowException.of(failure);
-          if (refusal.code().isTemporary() || !isPublished()) {
+          if (refusal.code().isTemporary()) {
             throw refusal;
           }
           LOG.warn("Archiving everything anew: {}", refusal.getMessage());
           leaveGap(refusal);
           return new Holdings();
         })
-        .thenApply(loaded -> {
-          holdings = loaded;
-          return loaded;
-        });
+        .thenCombine(
+            history.drafts(nextRound()),
+            (loaded, found) -> {
+              found.forEach(loaded::add);
+              drafts = found.size();
+              holdings = loaded;
+              return loaded;
+            });
   }
 
   private CompletableFuture<Holdings> load(Head last) {
     var its = new History(history.folder(), last.history());
-    return its.rounds(Chain.of(last).first(), last.round())
-        .thenCombine(
-            its.read(last.file()),
-            (earlier, own) -> Stream.concat(earlier.stream(), Stream.of(own)).toList())
-        .thenCompose(its::holdings);
+    long first = Chain.of(last).first();
+    var loaded = new Holdings();
+    Function<Round, CompletableFuture<Boolean>> add =
+        round -> its.load(round, round.number() == first, loaded).thenApply(_ -> true);
+    return its.visit(first, last.round(), add)
+        .thenCompose(_ -> its.read(last.file()))
+        .thenCompose(add)
+        .thenApply(_ -> loaded);
+  }
+
+  /**
+   * A round that replaces lost files follows a gap, so that it begins a chain which needs none of
+   * them. Gives those that the inspector has found.
+   */
+  private CompletableFuture<List<Loss>> mend(Holdings held, Verdict verdict) {
+    Head last = head;
+    List<Loss> losses = inspector.losses();
+    if (last == null || (verdict == Verdict.AGREES && losses.isEmpty())) {
+      return completedFuture(List.of());
+    } else if (verdict == Verdict.IS_BEHIND) {
+      leaveGap("the folder has lost round " + last.round());
+      return completedFuture(losses);
+    }
+    long first = verdict == Verdict.AGREES ? last.round() : Chain.of(last).first();
+    if (!losses.isEmpty() && !losses.equals(forgotten)) {
+      forgotten = losses;
+      firstDamaged = inspector.forget(losses, held, last);
+    }
+    leaveGap(
+        losses.isEmpty()
+            ? "a marker before round " + last.round() + " is missing"
+            : Inspector.describe(losses.getFirst()));
+    return history
+        .noteDamage(
+            new History.Damage(
+                losses.isEmpty() ? first : Math.min(first, firstDamaged), nextRound()))
+        .thenApply(_ -> losses);
   }
 
   /** Our claim now stops all pruning, so what lies above the published floor stays. */
@@ -264,17 +348,6 @@ final class Rounds {
         });
   }
 
-  private boolean isPublished() {
-    return head == null || publishedMillis == head.millis();
-  }
-
-  private CompletableFuture<?> publish() {
-    Head last = head;
-    return last == null || isPublished()
-        ? completedFuture(Done.DONE)
-        : history.publish(last).thenRun(() -> publishedMillis = last.millis());
-  }
-
   private long nextRound() {
     return head == null ? 1 : head.round() + 1;
   }
@@ -285,10 +358,11 @@ final class Rounds {
     return last != null && !leavesGap && archivist.recent().reachBackTo(last) ? last.stamp() : 0;
   }
 
-  private CompletableFuture<?> copy(Holdings held) {
+  private CompletableFuture<?> copy(Holdings held, List<Loss> mends) {
     requireAppointment();
     long from = continuesFrom();
     var attempt = new Try(loop.nanoTime(), from != 0 ? from : archivist.state().index());
+    attempt.mends = mends;
     present = attempt;
     madeProgress("waiting for a checkpoint");
     // After a gap, the pins must be in place before the checkpoint.
@@ -299,6 +373,7 @@ final class Rounds {
           if (archivist.archive().nextRound() != nextRound()) {
             throw new TallowException(ErrorCode.UNAVAILABLE, "another archivist has made a round");
           }
+          attempt.capturedAt = loop.nanoTime();
           long firstStamp = continuesFrom();
           leavesGap = firstStamp == 0;
           List<Noted> entries =
@@ -314,13 +389,18 @@ final class Rounds {
                 attempt.hasLogs = true;
                 return copies
                     .copyObjects()
-                    .thenCompose(_ -> store(held, checkpoint, firstStamp, entries, highestStamp));
+                    .thenCompose(_ -> {
+                      attempt.isStoring = true;
+                      return store(held, checkpoint, firstStamp, entries);
+                    })
+                    .thenCompose(
+                        next -> commit(next, held.neededBy(checkpoint), highestStamp, attempt));
               });
         });
   }
 
-  private CompletableFuture<?> store(
-      Holdings held, Capture checkpoint, long firstStamp, List<Noted> entries, long highestStamp) {
+  private CompletableFuture<Head> store(
+      Holdings held, Capture checkpoint, long firstStamp, List<Noted> entries) {
     madeProgress("storing the catalog");
     Head last = head;
     long number = nextRound();
@@ -329,6 +409,8 @@ final class Rounds {
     Chain chain =
         last != null
                 && firstStamp != 0
+                && last.chainBytes() < MOST_CHAIN_BYTES
+                && checkpoint.millis() >= last.millis()
                 && Math.abs(checkpoint.millis() - Chain.of(last).millis()) < longestChain
             ? Chain.of(last)
             : new Chain(
@@ -336,8 +418,19 @@ final class Rounds {
                 checkpoint.millis(),
                 checkpoint.snapshot().ledger().nextId(),
                 firstStamp == 0);
-    Holdings.Image needed = held.neededBy(checkpoint);
     Holdings.Image news = firstStamp == 0 ? new Holdings().news() : held.news();
+    Holdings.Image needed = chain.first() == number ? held.neededBy(checkpoint) : news;
+    long chainBytes =
+        last == null || chain.first() == number
+            ? 0
+            : last.chainBytes() + entries.stream().mapToLong(each -> each.bytes().length).sum();
+    ArchiveState.Gap lastGap =
+        last == null
+            ? null
+            : firstStamp != 0
+                ? last.lastGap()
+                : new ArchiveState.Gap(
+                    last.millis(), checkpoint.millis(), requireNonNullElse(gapCause, ENTRIES_GONE));
     CompletableFuture<Optional<Round.Base>> base =
         chain.first() != number
             ? completedFuture(Optional.empty())
@@ -363,26 +456,27 @@ final class Rounds {
                       whole.orElse(null));
               return history.write(number, () -> Codec.encode(round));
             })
-        .thenCompose(file ->
-            commit(
-                new Head(
-                    history.id(),
-                    number,
-                    checkpoint.stamp(),
-                    checkpoint.snapshot().sequence(),
-                    checkpoint.millis(),
-                    chain.name(),
-                    file,
-                    last == null ? 0 : last.millis()),
-                needed,
-                highestStamp));
+        .thenApply(file ->
+            new Head(
+                history.id(),
+                number,
+                checkpoint.stamp(),
+                checkpoint.snapshot().sequence(),
+                checkpoint.millis(),
+                chain.name(),
+                file,
+                last == null ? 0 : last.millis(),
+                chainBytes,
+                lastGap));
   }
 
-  private CompletableFuture<?> commit(Head next, Holdings.Image needed, long highestStamp) {
+  private CompletableFuture<?> commit(
+      Head next, Holdings.Image needed, long highestStamp, Try attempt) {
     requireAppointment();
+    long age = Math.max(1, TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - attempt.capturedAt));
     return archivist
         .leader()
-        .call(new CoordinatorRequest.CommitRound(next, highestStamp), COMMIT_LIMIT)
+        .call(new CoordinatorRequest.CommitRound(next, highestStamp, age), COMMIT_LIMIT)
         .exceptionally(failure -> {
           TallowException refusal = TallowException.of(failure);
           // Some of its checkpoints would lack records whose stamps are too high.
@@ -392,37 +486,60 @@ final class Rounds {
           throw refusal;
         })
         .thenCompose(_ -> {
-          if (leavesGap && next.previousMillis() != 0) {
+          ArchiveState.Gap gap = next.lastGap();
+          if (leavesGap && gap != null) {
             LOG.warn(
                 "The archive has a gap from {} to {}, since {}",
-                Instant.ofEpochMilli(next.previousMillis()),
-                Instant.ofEpochMilli(next.millis()),
-                gapCause != null
-                    ? gapCause
-                    : "this coordinator no longer had the changes of that time");
+                Instant.ofEpochMilli(gap.fromMillis()),
+                Instant.ofEpochMilli(gap.toMillis()),
+                gap.cause());
           }
           head = next;
           leavesGap = false;
           gapCause = null;
           holdings = new Holdings();
           holdings.load(needed);
-          return publish();
+          holdingsNeedHead = true;
+          inspector.noteMended(attempt.mends);
+          return history.publish(next);
         })
-        .thenRun(() -> pruning.afterRound(next, otherClaims.isEmpty()));
+        .thenRun(() -> {
+          published = next;
+          pruning.afterRound(next, otherClaims.isEmpty());
+          if (Feature.READ_BACK.isOn(archivist.state().version())) {
+            inspector
+                .afterRound(next, needed, archivist.handsOver())
+                .thenAcceptAsync(
+                    hasFound -> {
+                      if (hasFound) {
+                        hurry();
+                      }
+                    },
+                    loop);
+          }
+        });
   }
 
-  /** What the disk nodes should keep now. A try that has stalled for minutes keeps nothing. */
+  /**
+   * What the disk nodes should keep now. Each archivist's pin replaces the last, so it covers what
+   * any coordinator would need to go on from the committed head. A try adds its own needs, unless
+   * it has stalled for minutes.
+   */
   Pin pin() {
+    Head last = archivist.archive().head();
+    long forHead =
+        last != null && !leavesGap && archivist.hasRecentHead() ? last.stamp() : Pin.NOTHING;
     Try attempt = present;
     long now = loop.nanoTime();
     long longest = RecentEntries.KEPT_FOR.toNanos();
     if (attempt == null || now - progressAt > longest) {
-      long from = continuesFrom() == 0 ? Pin.NOTHING : continuesFrom();
-      return new Pin(Pin.Holder.ARCHIVE, from, from);
+      return new Pin(Pin.Holder.ARCHIVE, forHead, forHead);
     }
     boolean willLeaveGap = attempt.hasLogs && now - attempt.began > longest;
     return new Pin(
-        Pin.Holder.ARCHIVE, willLeaveGap ? Pin.NOTHING : attempt.logsFrom, attempt.objectsFrom);
+        Pin.Holder.ARCHIVE,
+        Math.min(forHead, willLeaveGap ? Pin.NOTHING : attempt.logsFrom),
+        Math.min(forHead, attempt.objectsFrom));
   }
 
   /** A round after a gap may take hours, so the next archivist must find what it has copied. */
@@ -435,9 +552,13 @@ final class Rounds {
     return history.writeLoan(round, copies);
   }
 
-  ArchiveRequest.Destination destination(long round) {
+  private ArchiveRequest.Destination destination() {
     return new ArchiveRequest.Destination(
-        history.files().path(), history.id(), round, loop.random().nextLong());
+        history.files().path(),
+        history.id(),
+        nextRound(),
+        loop.random().nextLong(),
+        published == null ? null : history.fileOf(History.Marker.of(published)));
   }
 
   void madeProgress(String now) {

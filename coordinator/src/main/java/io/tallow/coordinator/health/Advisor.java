@@ -1,5 +1,6 @@
 package io.tallow.coordinator.health;
 
+import io.tallow.coordinator.procedures.HandOverSite;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.Address;
@@ -66,6 +67,7 @@ final class Advisor {
       case GATEWAY ->
           new Probe.Advice(
               fitness.shouldStandAside(name)
+                  || HandOverSite.isComplete(state)
                   || isUnheard(node)
                   || isHeldBack(name)
                   || lagMillis(name) > farBehindFrom,

@@ -204,8 +204,11 @@ final class AdminRequests {
   }
 
   private CompletableFuture<CoordinatorRequest.Changed> dropToken(AdminRequest.DropToken request) {
-    takeTurn(request.anyTicket(), "token/" + request.name());
     Token token = findToken(request.name());
+    if (token != null) {
+      HandOverSite.requireNone(workspace.state());
+    }
+    takeTurn(request.anyTicket(), "token/" + request.name());
     if (token != null) {
       workspace.change(new Change.TokenRemoved(token.id()));
       new ChangeRecorder(workspace).token(request.author(), "drop_token", token.name());

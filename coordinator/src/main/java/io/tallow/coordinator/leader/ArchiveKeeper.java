@@ -1,6 +1,8 @@
 package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.procedures.ArchiveCalls;
+import io.tallow.coordinator.procedures.ArchiveReach;
+import io.tallow.coordinator.procedures.ChangeArchive;
 import io.tallow.coordinator.procedures.Restore;
 import io.tallow.coordinator.state.Change;
 import io.tallow.model.ErrorCode;
@@ -13,11 +15,14 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Reports;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader's part in the archive (S27). It changes the catalog every second, so that each second
@@ -26,18 +31,22 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveKeeper {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int MOST_STRIKES = 3;
+  private static final int MOMENTS_KEPT = 4;
   private static final String STAMP_AHEAD =
       "a node has heard from a copy of this cluster that is further on, so a round could miss"
           + " rows; keep the copy apart, stop all nodes at once, and start them";
-  private static final ArchivistRequest.Progress UNKNOWN =
-      new ArchivistRequest.Progress(
-          0, 0, List.of(), "starting", null, ArchivistRequest.Stance.GOES_ON);
+  private static final ArchivistRequest.Progress UNKNOWN = ArchivistRequest.Progress.starting(0);
 
   private final Workspace workspace;
   private boolean isAwake;
   private String history = "";
   private ArchivistRequest.Progress progress = UNKNOWN;
   private long publishedMillis;
+  private long checkedStamp;
+
+  /** When the latest rounds' moments were, on the monotonic clock. A step then changes no lag. */
+  private final SequencedMap<Long, Long> nanosByMillis = new LinkedHashMap<>();
+
   private @Nullable String error;
 
   private @Nullable String follower;
@@ -55,7 +64,7 @@ final class ArchiveKeeper {
 
   ArchiveKeeper(Workspace workspace) {
     this.workspace = workspace;
-    workspace.context().takeArchivedTimeFrom(() -> publishedMillis);
+    workspace.context().takeArchivedFrom(() -> new ArchiveReach(publishedMillis, checkedStamp));
   }
 
   /** Call it at the start of the term, and after each entry. */
@@ -82,7 +91,9 @@ final class ArchiveKeeper {
       progress = UNKNOWN;
       error = null;
       publishedMillis = 0;
+      checkedStamp = 0;
     }
+    var _ = lagMillis(archive);
     workspace.changeAtLeisure(new Change.CheckpointTaken());
     NodeIdentity chosen = choose();
     long expected = indexAtLastCall;
@@ -125,8 +136,22 @@ final class ArchiveKeeper {
   }
 
   private void note(ArchivistRequest.Progress reply) {
+    ArchiveState archive = workspace.state().archive();
+    if (archive == null || !archive.history().equals(history)) {
+      return;
+    }
+    // Markers follow commits, so a marker of a round that we have yet to commit is another's.
+    // A catalog that may be old waits for an accepted loss, which begins a history itself.
+    if (reply.takenRound() == archive.nextRound()
+        && workspace.committed().unconfirmedSince() == 0) {
+      LoggerFactory.getLogger(ArchiveKeeper.class)
+          .warn("Beginning a new history, since {}", reply.error());
+      ChangeArchive.newHistory(workspace.context()).ifPresent(workspace::change);
+      return;
+    }
     progress = reply;
-    if (reply.publishedMillis() > publishedMillis) {
+    checkedStamp = Math.max(checkedStamp, reply.checkedStamp());
+    if (isLater(reply.publishedMillis(), archive.head())) {
       publishedMillis = reply.publishedMillis();
       failed.clear();
       mayLeaveGap = false;
@@ -140,6 +165,15 @@ final class ArchiveKeeper {
     }
     // A new archivist has no error until it has tried.
     error = reply.error() != null ? reply.error() : error;
+  }
+
+  /** Rounds are in order, whatever their times say. */
+  private boolean isLater(long millis, ArchiveState.@Nullable Head head) {
+    return head != null
+        && millis != 0
+        && millis != publishedMillis
+        && publishedMillis != head.millis()
+        && (millis == head.millis() || millis == head.previousMillis());
   }
 
   /** A clock that leaps ahead must not delete the archive, so a leap counts only after as long. */
@@ -160,6 +194,9 @@ final class ArchiveKeeper {
         throw new TallowException(ErrorCode.INVALID_VALUE, STAMP_AHEAD);
       }
       workspace.change(new Change.ArchiveSet(archive.after(round)));
+      if (request.ageMillis() != 0) {
+        var _ = nanosOf(round.millis(), request.ageMillis());
+      }
     }
     return workspace.answer(() -> Done.DONE);
   }
@@ -193,12 +230,39 @@ final class ArchiveKeeper {
     return workspace.term().environment().network().stamp().index();
   }
 
-  /** Once rounds are refused, the pins go, and the next archivist first fails for want of logs. */
+  /** There are no checkpoints meanwhile, but the archivist cannot tell why. */
   private @Nullable String causeOfError() {
-    return error != null && heardStamp() > workspace.state().index() ? STAMP_AHEAD : error;
+    return heardStamp() > workspace.state().index() ? STAMP_AHEAD : error;
   }
 
-  /** The lag is an age by the leader's own clock, so it grows whatever is away. */
+  /** The moment of the latest round whose marker is written, or 0. */
+  private long reachOf(ArchiveState archive) {
+    ArchiveState.Head head = archive.head();
+    return head == null
+        ? 0
+        : head.millis() == publishedMillis ? publishedMillis : head.previousMillis();
+  }
+
+  /** An age, so it grows whatever is away. Only an earlier leader's round is aged by its date. */
+  private long lagMillis(ArchiveState archive) {
+    ArchiveState.Head last = archive.head() != null ? archive.head() : archive.origin();
+    long reach = reachOf(archive);
+    long since = reach != 0 ? reach : last != null ? last.millis() : archive.startedAtMillis();
+    long nanos = nanosOf(since, Math.max(0, workspace.wallClockMillis() - since));
+    return TimeUnit.NANOSECONDS.toMillis(workspace.term().nanoTime() - nanos);
+  }
+
+  private long nanosOf(long millis, long ageIfNew) {
+    long nanos =
+        nanosByMillis.getOrDefault(
+            millis, workspace.term().nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageIfNew));
+    nanosByMillis.putLast(millis, nanos);
+    if (nanosByMillis.size() > MOMENTS_KEPT) {
+      nanosByMillis.pollFirstEntry();
+    }
+    return nanos;
+  }
+
   Reports.@Nullable Archive report() {
     ArchiveState archive = workspace.state().archive();
     if (archive == null || !archive.isRunning()) {
@@ -207,19 +271,20 @@ final class ArchiveKeeper {
     boolean isCurrent = archive.history().equals(history);
     ArchivistRequest.Progress latest = isCurrent ? progress : UNKNOWN;
     ArchiveState.Head head = archive.head();
-    long to = head == null ? 0 : Math.max(head.previousMillis(), isCurrent ? publishedMillis : 0);
-    ArchiveState.Head last = head != null ? head : archive.origin();
-    long since = to != 0 ? to : last != null ? last.millis() : archive.startedAtMillis();
+    long to = reachOf(archive);
+    long from = to == 0 ? 0 : archive.floorOf(archive.history()).millis();
+    ArchiveState.Gap gap = head == null ? null : head.lastGap();
     return new Reports.Archive(
         archive.folder(),
         archive.history(),
         archive.keepMillis(),
-        to == 0 ? 0 : archive.floorOf(archive.history()).millis(),
+        from,
         to,
-        Math.max(0, workspace.wallClockMillis() - since),
+        lagMillis(archive),
         latest.otherClaims(),
         latest.activity(),
         isCurrent ? causeOfError() : null,
-        archive.handOver());
+        archive.handOver(),
+        gap != null && gap.toMillis() > from ? gap : null);
   }
 }

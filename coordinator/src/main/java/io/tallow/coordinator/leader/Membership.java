@@ -254,7 +254,9 @@ final class Membership implements Prober.Listener {
   private CompletableFuture<CoordinatorRequest.Lease> granted(long id) {
     long index = state.index();
     boolean refusesWrites = HandOverSite.refusesWrites(state);
-    return workspace.answer(() -> new CoordinatorRequest.Lease(id, index, refusesWrites));
+    boolean refusesQueries = HandOverSite.isComplete(state);
+    return workspace.answer(
+        () -> new CoordinatorRequest.Lease(id, index, refusesWrites, refusesQueries));
   }
 
   /** Returns false if this life of the node is already known, with its rack. */

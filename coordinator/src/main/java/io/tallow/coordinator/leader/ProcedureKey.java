@@ -77,6 +77,7 @@ record ProcedureKey(Workspace workspace, String database, long databaseId, Strin
 
   /** A void procedure has spent the key too, but its statement may start again by either path. */
   void requireUnspent() {
+    workspace.state().spentKeys().requireNotInherited(database, databaseId, ofSchemaChange());
     if (!isVoid()) {
       workspace.state().spentKeys().requireUnused(asSpent());
     }
@@ -95,6 +96,6 @@ record ProcedureKey(Workspace workspace, String database, long databaseId, Strin
   }
 
   private SpentKeys.Key asSpent() {
-    return SpentKeys.Key.of(database, databaseId + " " + ofSchemaChange());
+    return SpentKeys.Key.of(database, databaseId, ofSchemaChange());
   }
 }

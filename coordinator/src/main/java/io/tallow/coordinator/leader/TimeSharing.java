@@ -128,9 +128,14 @@ final class TimeSharing {
     this.workspace = workspace;
   }
 
-  /** The cut for the checkpoint before the entry that is being written, if it has one. */
+  /**
+   * The cut for the checkpoint before the entry that is being written, if it has one. It would lack
+   * the records with a stamp from a copy of the cluster, so it has none until the catalog is past
+   * that.
+   */
   @Nullable LeaderTime cutOfEntry() {
-    return isArchiving()
+    long heard = term().environment().network().stamp().index();
+    return isArchiving() && heard <= workspace.committed().cluster().index()
         ? cutThrough(
             state().leases().all().stream()
                 .filter(each -> each.phase() != Lease.Phase.SEALED)

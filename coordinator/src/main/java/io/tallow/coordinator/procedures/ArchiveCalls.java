@@ -1,6 +1,10 @@
 package io.tallow.coordinator.procedures;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.coordinator.state.Node;
+import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.Feature;
 import io.tallow.wire.ArchiveState;
@@ -33,9 +37,34 @@ public record ArchiveCalls(Context context) {
   }
 
   public CompletableFuture<Archived.Found> describe(String folder, Archived.Wish wish) {
+    return source(folder, wish)
+        .thenApply(
+            found -> new Archived.Found(requireNonNull(found.point()), found.header().names()));
+  }
+
+  /** A wish that names a round is for the hand-over that ended with it. */
+  CompletableFuture<RestoreSource> source(String folder, Archived.Wish wish) {
     return find(folder, wish)
-        .thenCompose(point ->
-            header(folder, point).thenApply(header -> new Archived.Found(point, header.names())));
+        .thenCompose(point -> source(folder, point))
+        .thenApply(found -> {
+          if (wish.leastRound() != 0 && wish.isLatest() && found.handOver() == null) {
+            throw HandOverOutcome.cancelled();
+          }
+          return found;
+        });
+  }
+
+  CompletableFuture<RestoreSource> source(String folder, Archived.Point point) {
+    return header(folder, point)
+        .thenCompose(header -> {
+          if (header.handOver() == 0) {
+            return completedFuture(new RestoreSource(header, point, null));
+          }
+          String id = HandOverOutcome.idOf(requireNonNull(header.clusterId()), header.handOver());
+          return new HandOverOutcome(new ArchiveFolder(context.environment().loop(), folder), id)
+              .isCancelled()
+              .thenApply(isCancelled -> new RestoreSource(header, point, isCancelled ? null : id));
+        });
   }
 
   CompletableFuture<Archived.Point> find(String folder, Archived.Wish wish) {
@@ -43,9 +72,13 @@ public record ArchiveCalls(Context context) {
     return ask(new ArchivistRequest.FindPoint(folder, wish, own));
   }
 
-  CompletableFuture<BackupIndex.Header> header(String folder, Archived.Point point) {
+  private CompletableFuture<BackupIndex.Header> header(String folder, Archived.Point point) {
     return ask(new ArchivistRequest.ReadArchivedHeader(folder, point))
-        .thenApply(bytes -> Codec.decode(bytes, BackupIndex.Header.class));
+        .thenCompose(bytes ->
+            context
+                .environment()
+                .loop()
+                .offload(() -> Codec.decode(bytes, BackupIndex.Header.class)));
   }
 
   CompletableFuture<List<BackupIndex.TableCopy>> tables(

@@ -61,7 +61,9 @@ public final class ArchivedTables {
             TimeUnit.NANOSECONDS.toMillis(checkpoint.wallNanos()),
             members,
             checkpoint.tokens(),
-            checkpoint.alerts()));
+            checkpoint.alerts(),
+            checkpoint.keys(),
+            checkpoint.handOver()));
   }
 
   public byte[] tables(int first, int end) {

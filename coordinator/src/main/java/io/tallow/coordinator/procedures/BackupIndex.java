@@ -70,6 +70,8 @@ record BackupIndex(BackupFolder folder) {
    *     backup's id.
    * @param startedAtMillis the moment of its checkpoint, or else the start of its passes
    * @param members the databases of a whole cluster, in the order of their tables
+   * @param keys null unless it is of an archive
+   * @param handOver the number of the hand-over that had stopped the writes at that moment, or 0
    */
   record Header(
       int format,
@@ -80,7 +82,9 @@ record BackupIndex(BackupFolder folder) {
       long startedAtMillis,
       @Nullable List<Member> members,
       @Nullable List<Token> tokens,
-      @Since(value = 6, hint = true) @Nullable List<Alert> alerts) {
+      @Since(value = 6, hint = true) @Nullable List<Alert> alerts,
+      @Since(value = 7, hint = true) @Nullable RestoredKeys keys,
+      @Since(value = 7, hint = true) long handOver) {
     List<Member> databases() {
       return database != null
           ? List.of(new Member(database, tables))
@@ -297,7 +301,17 @@ record BackupIndex(BackupFolder folder) {
     Header header =
         job.isWholeCluster()
             ? new Header(
-                format, null, edition, tables, clusterId, momentMillis, members, tokens, stored)
+                format,
+                null,
+                edition,
+                tables,
+                clusterId,
+                momentMillis,
+                members,
+                tokens,
+                stored,
+                null,
+                0)
             : new Header(
                 format,
                 members.getFirst().database(),
@@ -307,7 +321,9 @@ record BackupIndex(BackupFolder folder) {
                 momentMillis,
                 null,
                 null,
-                stored);
+                stored,
+                null,
+                0);
     return Parallel.each(folder.loop(), writes.iterator(), Supplier::get).thenApply(_ -> header);
   }
 

@@ -2,7 +2,9 @@ package io.tallow.coordinator.procedures;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.coordinator.archive.PointSearch;
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Lease;
 import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.disk.backup.BackupFolder;
 import io.tallow.model.ErrorCode;
@@ -11,11 +13,14 @@ import io.tallow.model.version.Since;
 import io.tallow.procedure.Lock;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.ArchiveState;
 import io.tallow.wire.Done;
 import io.tallow.wire.Operation;
+import io.tallow.wire.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +29,7 @@ import java.util.function.Function;
 /** Starts and stops the archive, and forgets histories. The rounds themselves are no procedures. */
 public sealed interface ChangeArchive extends Task {
   Duration LEAST_KEEP = Duration.ofMinutes(1);
+  Duration CHECK_LIMIT = Duration.ofSeconds(2);
 
   static Submission<Task> of(Operation.StartArchive request) {
     return submission("start_archive", request.folder(), new Plan(request));
@@ -89,14 +95,38 @@ public sealed interface ChangeArchive extends Task {
               folder
                   .reserve()
                   .thenCompose(
-                      _ -> before.map(own -> canGoOn(folder, own)).orElse(completedFuture(false))),
-          goesOn ->
+                      _ -> before.map(own -> canGoOn(folder, own)).orElse(completedFuture(false)))
+                  .thenCompose(goesOn ->
+                      withKeep(folder, before).thenApply(full -> Map.entry(goesOn, full))),
+          found ->
               in(context, path)
-                  .filter(_ -> goesOn)
-                  .map(own -> context.done(start(context, own, request)))
+                  .filter(_ -> found.getKey())
+                  .map(own -> context.done(start(context, own, found.getValue())))
                   .orElseGet(() ->
                       context.next(
-                          new Claim(request, ArchiveFolder.newHistory(context.random())))));
+                          new Claim(
+                              found.getValue(), ArchiveFolder.newHistory(context.random())))));
+    }
+
+    /** Only an operator's own words may shorten the keep, since that deletes moments for good. */
+    private CompletableFuture<Operation.StartArchive> withKeep(
+        ArchiveFolder folder, Optional<ArchiveState> before) {
+      if (!request.inheritsKeep()) {
+        return completedFuture(request);
+      }
+      return before
+          .map(own -> completedFuture(own.keepMillis()))
+          .orElseGet(() -> new PointSearch(folder).keepMillis().exceptionally(Plan::askForKeep))
+          .thenApply(
+              keep -> keep == 0 ? request : new Operation.StartArchive(request.folder(), keep));
+    }
+
+    private static long askForKeep(Throwable failure) {
+      TallowException error = TallowException.of(failure);
+      throw error.code().isTemporary()
+          ? error
+          : new TallowException(
+              error.code(), error.getMessage() + "; its keep is thus unknown, so give --keep");
     }
 
     /** False if the history has been forgotten. One without a round may have yet to claim. */
@@ -119,10 +149,33 @@ public sealed interface ChangeArchive extends Task {
       return inFolder(
           context,
           request.folder(),
-          folder -> folder.claim(history),
+          folder -> folder.claim(history).thenCompose(_ -> requireSeenByAll(context)),
           _ ->
               context.done(
                   start(context, ArchiveState.stopped(request.folder(), history), request)));
+    }
+
+    /** The leader may have written into a bare mount point. A node that is away says nothing. */
+    private CompletableFuture<Done> requireSeenByAll(Context context) {
+      Environment io = context.environment();
+      var to =
+          new ArchiveRequest.Destination(
+              request.folder(), history, 0, io.loop().random().nextLong(), null);
+      return Parallel.each(
+          io.loop(),
+          context.state().leases().all().stream().filter(Lease::isLive).toList().iterator(),
+          lease ->
+              io.network()
+                  .call(
+                      lease.node().address(), ArchiveRequest.ArchiveRegions.ofNone(to), CHECK_LIMIT)
+                  .handle((_, failure) -> {
+                    TallowException error = failure == null ? null : TallowException.of(failure);
+                    if (error != null && error.code() == ErrorCode.INVALID_VALUE) {
+                      throw new TallowException(
+                          error.code(), lease.node().name() + ": " + error.getMessage());
+                    }
+                    return Done.DONE;
+                  }));
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.draft.StagedName;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Procedure;
+import io.tallow.wire.ArchiveState;
 import io.tallow.wire.LeaderTime;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.Placement;
@@ -26,6 +27,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -62,7 +65,12 @@ public final class Checkpoint {
     this.expiryTime = expiryTime;
     this.databases = databases;
     stamp = state.index() + 1;
-    tokens = List.copyOf(state.catalog().tokens());
+    Set<Long> ids = databases.stream().map(Database::id).collect(Collectors.toSet());
+    tokens =
+        state.catalog().tokens().stream()
+            .filter(
+                each -> each.databaseId() == Token.ALL_DATABASES || ids.contains(each.databaseId()))
+            .toList();
     alerts = List.copyOf(state.catalog().alerts());
     tablesOf(state, databases)
         .forEach(table -> {
@@ -136,6 +144,19 @@ public final class Checkpoint {
 
   List<Alert> alerts() {
     return alerts;
+  }
+
+  /** Only for a state that has stood still since, as an archive's does. */
+  RestoredKeys keys() {
+    return RestoredKeys.of(state, databases);
+  }
+
+  /** The same. It is 0 unless a hand-over had stopped the writes. */
+  long handOver() {
+    ArchiveState archive = state.archive();
+    return archive != null && archive.refusesWrites()
+        ? requireNonNull(archive.handOver()).number()
+        : 0;
   }
 
   Stream<Region> regions() {

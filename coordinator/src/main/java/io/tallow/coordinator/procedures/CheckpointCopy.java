@@ -136,12 +136,7 @@ final class CheckpointCopy {
     if (!attempt.logs.haveEnds()) {
       return work(attempt, "the ends of the logs", attempt.logs::findEnds);
     }
-    if (context.environment().network().stamp().index() > context.state().index()) {
-      throw new TallowException(
-          ErrorCode.INVALID_VALUE,
-          "a node has heard from a copy of this cluster that is further on, so the backup could miss"
-              + " rows; keep the copy apart, stop all nodes at once, start them, and run it again");
-    }
+    requireNoStrayStamp();
     int regions = attempt.sources.size();
     if (!attempt.toRebuild.isEmpty()) {
       return work(
@@ -180,7 +175,18 @@ final class CheckpointCopy {
                     .formatted(context.catalog().table(region.tableId()).schema().name())));
   }
 
+  private void requireNoStrayStamp() {
+    if (context.environment().network().stamp().index() > context.state().index()) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          "a node has heard from a copy of this cluster that is further on, so the backup could miss"
+              + " rows; keep the copy apart, stop all nodes at once, start them, and run it again");
+    }
+  }
+
+  /** The writers' promises have brought their stamps, and the catalog may overtake those later. */
   private Outcome<Task, Change> take(LeaderTime cut) {
+    requireNoStrayStamp();
     var checkpoint =
         new Checkpoint(
             context.state(),

@@ -35,7 +35,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -67,7 +66,7 @@ public final class Context {
   private final Reservations reservations = new Reservations();
   private final Ledger<Task> ledger;
   private RegionSizes sizes = RegionSizes.UNKNOWN;
-  private LongSupplier archivedMillis = () -> 0;
+  private Supplier<ArchiveReach> archived = () -> new ArchiveReach(0, 0);
   private Function<Collection<Long>, @Nullable LeaderTime> sharedTime = _ -> null;
 
   public Context(
@@ -109,12 +108,12 @@ public final class Context {
   }
 
   /** The moment of the latest round that the archive is known to have published, or 0. */
-  long archivedMillis() {
-    return archivedMillis.getAsLong();
+  ArchiveReach archived() {
+    return archived.get();
   }
 
-  public void takeArchivedTimeFrom(LongSupplier keeper) {
-    archivedMillis = keeper;
+  public void takeArchivedFrom(Supplier<ArchiveReach> keeper) {
+    archived = keeper;
   }
 
   /** The present time, if a checkpoint can cut the logs of these leases at it (S26). */

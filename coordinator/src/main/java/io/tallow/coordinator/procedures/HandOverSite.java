@@ -7,6 +7,7 @@ import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.Feature;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
@@ -44,7 +45,10 @@ public sealed interface HandOverSite extends Task {
 
   static Submission<Task> of(Operation.CancelHandOver request) {
     return Submission.system(
-        "cancel_hand_over", "the cluster", List.of(), new Cancel(request.number()));
+        "cancel_hand_over",
+        "the cluster",
+        List.of(),
+        new Cancel(request.number(), request.force()));
   }
 
   /** Call it before anything that the next site would have to know of is begun for a client. */
@@ -57,6 +61,11 @@ public sealed interface HandOverSite extends Task {
   static boolean refusesWrites(ClusterState state) {
     ArchiveState archive = state.archive();
     return archive != null && archive.refusesWrites();
+  }
+
+  static boolean isComplete(ClusterState state) {
+    ArchiveState archive = state.archive();
+    return archive != null && archive.refusesQueries();
   }
 
   private static @Nullable HandOver present(ClusterState state) {
@@ -76,7 +85,9 @@ public sealed interface HandOverSite extends Task {
     for (Lease lease : state.leases().all()) {
       if (lease.isLive()) {
         Address owner = state.addressOf(lease.id());
-        var orders = new StorageRequest.GateWrites(lease.id(), state.index(), refusesWrites(state));
+        var orders =
+            new StorageRequest.GateWrites(
+                lease.id(), state.index(), refusesWrites(state), isComplete(state));
         calls.add(io -> io.network().call(owner, orders, CALL_LIMIT));
       } else if (lease.phase() == Lease.Phase.REVOKED && refusesWrites(state)) {
         return context.waitForNodes("the log of " + lease.node().name() + " to be sealed");
@@ -171,6 +182,11 @@ public sealed interface HandOverSite extends Task {
       if (head == null || head.stamp() <= index) {
         return awaitRound(context);
       }
+      if (Feature.READ_BACK.isOn(context.state().version())
+          && context.archived().checkedStamp() <= index) {
+        return context.waitForNodes(
+            "the archive's files to be read back; system.archive shows any error");
+      }
       // A round counts only with its marker, so this looks as the next site will.
       var latest = new Archived.Wish(archive.history(), null, 0);
       return context.call(
@@ -185,7 +201,8 @@ public sealed interface HandOverSite extends Task {
                   }),
           point -> {
             var _ = own(context);
-            return point.stamp() > index
+            // A copy of this cluster may have written the same history.
+            return point.stamp() == head.stamp() && point.millis() == head.millis()
                 ? context.next(
                     new Report(Archived.Wish.historyThrough(point)),
                     set(context, new HandOver(number, Phase.COMPLETE)))
@@ -198,12 +215,12 @@ public sealed interface HandOverSite extends Task {
     }
   }
 
-  /** Tells the client which history the next site must restore, and how far it reaches. */
+  /** Stops the queries, and tells the client which history and round the next site must restore. */
   @Since(6)
   record Report(String history) implements HandOverSite, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.done();
+      return tellLeases(context, context::done);
     }
 
     @Override
@@ -225,9 +242,23 @@ public sealed interface HandOverSite extends Task {
   }
 
   @Since(6)
-  record Cancel(long number) implements HandOverSite, First {
+  record Cancel(long number, @Since(value = 7, hint = true) boolean force)
+      implements HandOverSite, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      HandOver present = present(context.state());
+      if (force || present == null || present.number() != number || !isComplete(context.state())) {
+        return reopen(context);
+      }
+      String id = HandOverOutcome.idOf(context.config().clusterId(), number);
+      return ChangeArchive.inFolder(
+          context,
+          requireNonNull(context.state().archive()).folder(),
+          folder -> new HandOverOutcome(folder, id).cancel(),
+          _ -> reopen(context));
+    }
+
+    private Outcome<Task, Change> reopen(Context context) {
       HandOver present = present(context.state());
       if (present == null) {
         return context.next(new Reopen());

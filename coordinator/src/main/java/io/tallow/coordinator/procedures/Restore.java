@@ -32,8 +32,10 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,20 @@ public sealed interface Restore extends Task {
     return null;
   }
 
+  /** Leaves out those that a restore has yet to fill or to remove. */
+  static List<Database> wholeDatabases(Catalog catalog, Ledger<Task> ledger) {
+    Set<Long> unfinished = new HashSet<>();
+    for (Procedure<Task> procedure : ledger.unfinished()) {
+      if (procedure.step() instanceof Filling step) {
+        unfinished.addAll(step.job().databaseIds());
+      } else if (procedure.step() instanceof Rollback step) {
+        LongStream.rangeClosed(step.databaseId(), step.databaseId() + step.more())
+            .forEach(unfinished::add);
+      }
+    }
+    return catalog.databases().stream().filter(each -> !unfinished.contains(each.id())).toList();
+  }
+
   private static List<String> namesToMake(Task step) {
     return switch (step) {
       case Plan plan -> List.of(plan.database());
@@ -104,6 +120,7 @@ public sealed interface Restore extends Task {
    * @param whole null unless it is all of a backup
    * @param point null unless the folder is an archive
    * @param claim null unless it attaches, and so leaves older objects in the archive for now
+   * @param handOver null unless it takes the place of a site that has handed over
    */
   record Job(
       long databaseId,
@@ -114,7 +131,8 @@ public sealed interface Restore extends Task {
       int firstTable,
       @Nullable Whole whole,
       @Since(6) Archived.@Nullable Point point,
-      @Since(6) @Nullable String claim) {
+      @Since(6) @Nullable String claim,
+      @Since(value = 7, hint = true) @Nullable String handOver) {
     String progress(int number) {
       return "table " + (number - firstTable + 1) + " of " + (tables - firstTable);
     }
@@ -203,11 +221,15 @@ public sealed interface Restore extends Task {
               first,
               null,
               found.point(),
-              claimFor(context, attach, folder, found.point()));
+              claimFor(context, attach, folder, found.point()),
+              database.equals(wanted) ? found.handOver() : null);
       List<Change> changes = new ArrayList<>(List.of(new Change.DatabaseSet(made)));
       changes.addAll(
           new RestoredAlerts(context, header, attach && database.equals(wanted))
               .of(List.of(member), made.id(), made.id() + 1));
+      if (database.equals(wanted)) {
+        changes.addAll(keys(header, Map.of(database, made.id())));
+      }
       return context.next(firstStep(job, ttl), changes);
     }
   }
@@ -216,10 +238,11 @@ public sealed interface Restore extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       return new RestoreSource.Search(context, request.folder())
-          .read(request.number(), request.point(), found -> begin(context, found.header()));
+          .read(request.number(), request.point(), found -> begin(context, found));
     }
 
-    private Outcome<Task, Change> begin(Context context, BackupIndex.Header header) {
+    private Outcome<Task, Change> begin(Context context, RestoreSource found) {
+      BackupIndex.Header header = found.header();
       header.requireReadableAt(context.state().version());
       if (!header.names().equals(request.databases())) {
         throw new TallowException(
@@ -243,21 +266,29 @@ public sealed interface Restore extends Task {
               0,
               new Whole(request.number(), count, tokens.size()),
               request.point(),
-              claimFor(context, request.attach(), request.folder(), request.point()));
+              claimFor(context, request.attach(), request.folder(), request.point()),
+              found.handOver());
       List<Change> changes = new ArrayList<>();
+      Map<String, Long> ids = new HashMap<>();
       for (BackupIndex.Member member : header.databases()) {
         Database made =
             CreateDatabase.define(context, member.database().name(), member.database().options());
-        changes.add(
-            new Change.DatabaseSet(
-                new Database(job.databaseId() + changes.size(), made.name(), made.options())));
+        long id = job.databaseId() + changes.size();
+        ids.put(made.name(), id);
+        changes.add(new Change.DatabaseSet(new Database(id, made.name(), made.options())));
       }
       changes.addAll(tokens);
       changes.addAll(
           new RestoredAlerts(context, header, request.attach())
               .of(header.databases(), firstId, firstId + changes.size()));
+      changes.addAll(keys(header, ids));
       return context.next(firstStep(job, request.ttl()), changes);
     }
+  }
+
+  private static List<Change> keys(BackupIndex.Header header, Map<String, Long> databases) {
+    RestoredKeys keys = header.keys();
+    return keys == null ? List.of() : keys.into(databases);
   }
 
   private static @Nullable String claimFor(
@@ -514,6 +545,15 @@ public sealed interface Restore extends Task {
   record Commit(Job job) implements Filling {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      String handOver = job.handOver();
+      if (handOver != null) {
+        return context
+            .folders()
+            .call(
+                job.folder(),
+                index -> new HandOverOutcome(new ArchiveFolder(index.folder()), handOver).take(),
+                _ -> show(context, List.of()));
+      }
       Whole whole = job.whole();
       return whole == null || whole.tokens() != null
           ? show(context, List.of())

@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * What a restore is made from.
  *
  * @param point null for a backup
+ * @param handOver the id of a hand-over that had stopped the writes, unless it has been cancelled
  */
-record RestoreSource(BackupIndex.Header header, Archived.@Nullable Point point) {
+record RestoreSource(
+    BackupIndex.Header header, Archived.@Nullable Point point, @Nullable String handOver) {
   /** A round comes every few seconds, so a wait for it that is longer has no end in sight. */
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
@@ -65,7 +67,10 @@ record RestoreSource(BackupIndex.Header header, Archived.@Nullable Point point) 
           .folders()
           .call(
               folder,
-              index -> point == null ? findBackup(index, number, null) : read(point),
+              index ->
+                  point == null
+                      ? findBackup(index, number, null)
+                      : new ArchiveCalls(context).source(folder, point),
               found -> then.apply(aboveFloor(found)));
     }
 
@@ -76,7 +81,7 @@ record RestoreSource(BackupIndex.Header header, Archived.@Nullable Point point) 
             .folder()
             .unusable("it is no archive, so --at, --before and --history do not apply");
       }
-      return index.readHeader(number).thenApply(header -> new RestoreSource(header, null));
+      return index.readHeader(number).thenApply(header -> new RestoreSource(header, null, null));
     }
 
     private CompletableFuture<RestoreSource> findCheckpoint(
@@ -85,14 +90,7 @@ record RestoreSource(BackupIndex.Header header, Archived.@Nullable Point point) 
         throw index.folder().unusable("it is an archive, so use --at in place of --number");
       }
       return new ArchiveCalls(context)
-          .find(folder, requireNonNullElse(wish, Archived.Wish.LATEST))
-          .thenCompose(this::read);
-    }
-
-    private CompletableFuture<RestoreSource> read(Archived.Point point) {
-      return new ArchiveCalls(context)
-          .header(folder, point)
-          .thenApply(header -> new RestoreSource(header, point));
+          .source(folder, requireNonNullElse(wish, Archived.Wish.LATEST));
     }
 
     /** One who has just made a mistake should not have to try twice. */
@@ -106,10 +104,12 @@ record RestoreSource(BackupIndex.Header header, Archived.@Nullable Point point) 
       Result ended = context.resultOf(wish.beforeProcedure());
       long wanted =
           requireNonNullElse(wish.atMillis(), ended == null ? 0 : ended.finishedAtMillis());
+      long archived = context.archived().publishedMillis();
+      // After a step back, the clock may have shown that time again since the last round.
       return head != null
-          && now - head.millis() < LONGEST_WAIT.toMillis()
+          && Math.abs(now - head.millis()) < LONGEST_WAIT.toMillis()
           && wanted <= now
-          && wanted > context.archivedMillis();
+          && (wanted > archived || now < archived);
     }
 
     /** From here on the floor cannot pass it (S28). */

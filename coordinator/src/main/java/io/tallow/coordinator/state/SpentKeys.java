@@ -3,18 +3,22 @@ package io.tallow.coordinator.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.Since;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class SpentKeys {
   static final int MOST_OF_A_DATABASE = 10_000;
   static final int MOST = 100_000;
+  private static final String APART = "\0";
+  private static final Pattern IDS = Pattern.compile("^(\\d{1,18})" + APART + "(\\d{1,18})$");
 
   /** Only a hash is kept. Two keys share one too seldom to matter, and that would only refuse. */
   public record Key(String database, long hash) {
@@ -31,14 +37,33 @@ public final class SpentKeys {
       return new Key(
           database, UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits());
     }
+
+    /** {@code databaseId} is the only database that the client may reach, or 0. */
+    public static Key of(String database, long databaseId, String text) {
+      return of(database, databaseId + " " + text);
+    }
   }
+
+  /**
+   * Keys that were spent while a database had this id. The id is part of each hash, and a restore
+   * changes it. So a restored database files its keys under its name and both ids.
+   */
+  @Since(value = 7, hint = true)
+  public record Scoped(String database, long databaseId, List<Long> hashes) {
+    public List<Key> inheritedBy(long heirId) {
+      String name = database + APART + heirId + APART + databaseId;
+      return hashes.stream().map(hash -> new Key(name, hash)).toList();
+    }
+  }
+
+  private record Inherited(long heirId, long formerId, Set<Long> hashes) {}
 
   /** The keys of one database in a snapshot, the oldest first. */
   public record Image(String database, List<Long> hashes) {}
 
   private record Holding(int count, String database) {}
 
-  private final Map<String, SequencedSet<Long>> byDatabase = new TreeMap<>();
+  private final NavigableMap<String, SequencedSet<Long>> byDatabase = new TreeMap<>();
   private final TreeSet<Holding> holdings =
       new TreeSet<>(Comparator.comparingInt(Holding::count).thenComparing(Holding::database));
   private int count;
@@ -61,10 +86,53 @@ public final class SpentKeys {
   public void requireUnused(Key key) {
     Set<Long> hashes = byDatabase.get(key.database());
     if (hashes != null && hashes.contains(key.hash())) {
-      throw new TallowException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "this statement was not run again, since an earlier try under its Idempotency-Key may have taken effect; use a new key to run it anew");
+      throw repeated();
     }
+  }
+
+  /** Refuses a key that was spent in a database from which this one was restored. */
+  public void requireNotInherited(String database, long databaseId, String text) {
+    for (Inherited keys : inherited(database)) {
+      if ((databaseId == 0 || databaseId == keys.heirId)
+          && keys.hashes.contains(
+              Key.of(database, databaseId == 0 ? 0 : keys.formerId, text).hash())) {
+        throw repeated();
+      }
+    }
+  }
+
+  private static TallowException repeated() {
+    return new TallowException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "this statement was not run again, since an earlier try under its Idempotency-Key may have taken effect; use a new key to run it anew");
+  }
+
+  /** All that count in a database. */
+  public List<Scoped> of(Database database) {
+    List<Scoped> all = new ArrayList<>();
+    inherited(database.name()).stream()
+        .filter(keys -> keys.heirId == database.id())
+        .forEach(
+            keys -> all.add(new Scoped(database.name(), keys.formerId, List.copyOf(keys.hashes))));
+    Set<Long> own = byDatabase.get(database.name());
+    if (own != null) {
+      all.add(new Scoped(database.name(), database.id(), List.copyOf(own)));
+    }
+    return all;
+  }
+
+  private List<Inherited> inherited(String database) {
+    String prefix = database + APART;
+    return byDatabase.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
+        .flatMap(each ->
+            IDS.matcher(each.getKey().substring(prefix.length()))
+                .results()
+                .map(ids ->
+                    new Inherited(
+                        Long.parseLong(ids.group(1)),
+                        Long.parseLong(ids.group(2)),
+                        each.getValue())))
+        .toList();
   }
 
   /** The database with the most keys makes room, so that a busy one displaces no other's. */

@@ -52,6 +52,11 @@ public final class StatementKeys {
     return found == null ? null : found.attempt();
   }
 
+  /** The oldest first. */
+  public List<Noted> all() {
+    return List.copyOf(noted.values());
+  }
+
   public int count() {
     return noted.size();
   }

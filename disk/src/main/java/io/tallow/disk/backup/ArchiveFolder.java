@@ -2,11 +2,14 @@ package io.tallow.disk.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallow.model.TallowException;
+import io.tallow.wire.ArchiveRequest.Destination;
 import io.tallow.wire.Archived.Place;
 import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -19,11 +22,13 @@ import java.util.regex.Pattern;
  * <pre>
  * claims/HISTORY
  * claims/attach-RANDOM
+ * claims/hand-over-ID
  * histories/HISTORY/files/HUNDRED/ROUND-RANDOM
  * histories/HISTORY/chains/CHAIN/MARKER
  * histories/HISTORY/floors/ROUND
  * histories/HISTORY/drafts/ROUND-NUMBER-RANDOM
  * histories/HISTORY/loans/ROUND-RANDOM
+ * histories/HISTORY/damage/END_ROUND-FIRST_ROUND
  * </pre>
  */
 public record ArchiveFolder(BackupFolder files) {
@@ -55,6 +60,14 @@ public record ArchiveFolder(BackupFolder files) {
     return files.list("").thenApply(names -> names.contains(CLAIMS) || names.contains(HISTORIES));
   }
 
+  /** As where a share is not mounted. A folder that refuses to say counts as present. */
+  public CompletableFuture<Boolean> isAbsent() {
+    return files
+        .exists()
+        .thenCompose(exists -> exists ? isArchive() : CompletableFuture.completedFuture(false))
+        .handle((isArchive, failure) -> failure == null && !isArchive);
+  }
+
   /** Makes the folder if it is missing, and fails if it holds anything but an archive. */
   public CompletableFuture<Done> reserve() {
     return files.reserveFor(Set.of(CLAIMS, HISTORIES));
@@ -72,18 +85,29 @@ public record ArchiveFolder(BackupFolder files) {
     return namesIn(CLAIMS, CLAIM);
   }
 
-  /** Gives all claims. It fails unless the history has one. */
-  public CompletableFuture<List<String>> requireClaim(String history) {
-    return claims()
-        .thenApply(claims -> {
-          if (!claims.contains(history)) {
-            throw files.unusable(
-                ("%s/%s is missing: the folder is not the same on all nodes, was emptied, or this"
-                        + " history was forgotten; mend that, or run tallow archive start again")
-                    .formatted(CLAIMS, history));
-          }
-          return claims;
-        });
+  /** Fails unless this node sees the folder that the archivist sees. */
+  public CompletableFuture<Done> requireSameAs(Destination to) {
+    String witness = to.witness();
+    CompletableFuture<Boolean> isSame =
+        witness == null
+            ? claims().thenApply(claims -> claims.contains(to.history()))
+            : files.readIfSound(witness).thenApply(Optional::isPresent);
+    return isSame.thenApply(same -> {
+      if (!same) {
+        throw lacks(witness == null ? CLAIMS + "/" + to.history() : witness);
+      }
+      return Done.DONE;
+    });
+  }
+
+  public TallowException lacksClaim(String history) {
+    return lacks(CLAIMS + "/" + history);
+  }
+
+  private TallowException lacks(String file) {
+    return files.unusable(
+        file
+            + " is missing, so the folder is not the same on all nodes; mount it there. If it was emptied, run tallow archive start again");
   }
 
   /** The oldest round of a history that may be read, as far as that has been published. */
@@ -109,6 +133,11 @@ public record ArchiveFolder(BackupFolder files) {
         .thenApply(names -> names.stream().filter(wanted.asMatchPredicate()).sorted().toList());
   }
 
+  /** It is no claim, and lies where release 0.6.0 passes over it. */
+  public static String outcomeOf(String handOver) {
+    return CLAIMS + "/hand-over-" + handOver;
+  }
+
   public static String filesOf(String history) {
     return HISTORIES + "/" + history + "/files";
   }
@@ -123,6 +152,17 @@ public record ArchiveFolder(BackupFolder files) {
 
   public static String loansOf(String history) {
     return HISTORIES + "/" + history + "/loans";
+  }
+
+  public static String damageOf(String history) {
+    return HISTORIES + "/" + history + "/damage";
+  }
+
+  /** The first round of a history that may need a file. */
+  public static long firstRoundWith(String history, String file) {
+    return file.startsWith(filesOf(history) + "/")
+        ? Long.parseLong(file.substring(file.lastIndexOf('/') + 1, file.lastIndexOf('-')))
+        : 0;
   }
 
   public static String floorsOf(String history) {
@@ -151,9 +191,9 @@ public record ArchiveFolder(BackupFolder files) {
   }
 
   /** Reads some of a place's bytes, which the caller verifies. */
-  public CompletableFuture<byte[]> read(Place place, int offset, int length) {
+  public CompletableFuture<byte[]> read(Place place, int offset, int length, Parcel through) {
     return files
-        .read(place.file(), place.offset() + offset, length, new Parcel())
+        .read(place.file(), place.offset() + offset, length, through)
         .thenApply(bytes -> {
           if (bytes.length != length) {
             throw files.unusable(place.file() + " is damaged");

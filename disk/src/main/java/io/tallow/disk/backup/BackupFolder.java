@@ -63,6 +63,10 @@ public record BackupFolder(Loop loop, String path) {
     return REGIONS + "/" + regionId + "/" + name.epoch() + "-" + name.sequence();
   }
 
+  CompletableFuture<Boolean> exists() {
+    return run(Store::exists);
+  }
+
   /** Makes the folder if it is missing. */
   public CompletableFuture<Done> create() {
     return run(store -> {
@@ -78,7 +82,7 @@ public record BackupFolder(Loop loop, String path) {
   public CompletableFuture<Done> claim(String backupId, String clusterId) {
     String mark = ownersMark(backupId);
     return run(store -> {
-      List<String> present = store.list("");
+      List<String> present = namesAtTop(store);
       boolean isNamed = present.contains(CLUSTER);
       for (String name : present) {
         boolean isOwn = OWN_NAME.matcher(name).matches() || isMark(store, name);
@@ -115,20 +119,24 @@ public record BackupFolder(Loop loop, String path) {
             .thenCompose(isClaimed -> isClaimed ? join(backupId) : claim(backupId, clusterId));
   }
 
-  /** Makes the folder ready for an archive. It must hold nothing but these, inside its data. */
+  /** Makes the folder ready for an archive. It must be empty, unless its data has one of these. */
   CompletableFuture<Done> reserveFor(Set<String> own) {
     return run(store -> {
       store.create();
-      List<String> others = new ArrayList<>(store.list(""));
-      if (others.remove(DATA)) {
-        store.list(DATA).stream().filter(name -> !own.contains(name)).forEach(others::add);
-      }
-      if (!others.isEmpty()) {
+      List<String> others = new ArrayList<>(namesAtTop(store));
+      List<String> data = others.remove(DATA) ? store.list(DATA) : List.of();
+      others.addAll(data);
+      if (!others.isEmpty() && data.stream().noneMatch(own::contains)) {
         throw new IOException("it is neither empty nor an archive: it holds " + others.getFirst());
       }
       store.keepPrivate();
       return Done.DONE;
     });
+  }
+
+  /** The root of a new file system counts as empty. */
+  private static List<String> namesAtTop(Store store) throws IOException {
+    return store.list("").stream().filter(name -> !name.equals("lost+found")).toList();
   }
 
   /** Lets a backup add to those that are there. */
@@ -232,18 +240,38 @@ public record BackupFolder(Loop loop, String path) {
   }
 
   public CompletableFuture<byte[]> read(String file, Parcel through) {
-    return run(store -> {
-      byte[] stored = store.read(DATA + "/" + file, through);
-      if (!isSound(stored)) {
-        throw new IOException(file + " is damaged");
-      }
-      return withoutChecksum(stored);
-    });
+    return run(store -> verified(file, store.read(DATA + "/" + file, through)));
+  }
+
+  private static byte[] verified(String file, byte[] stored) throws IOException {
+    if (!isSound(stored)) {
+      throw new IOException(file + " is damaged");
+    }
+    return withoutChecksum(stored);
   }
 
   /** Reads part of a file, or less if it ends sooner. The caller verifies the bytes. */
   public CompletableFuture<byte[]> read(String file, int offset, int length, Parcel through) {
     return run(store -> store.read(DATA + "/" + file, offset, length, through));
+  }
+
+  /** The same, and it gives no bytes for a file that is missing. */
+  public CompletableFuture<byte[]> readIfPresent(String file, int offset, int length) {
+    return run(store -> {
+      try {
+        return store.read(DATA + "/" + file, offset, length, new Parcel());
+      } catch (NoSuchFileException _) {
+        return new byte[0];
+      }
+    });
+  }
+
+  /** Empty if the file is longer. A reader can thus ask for many at once, in bounded memory. */
+  public CompletableFuture<Optional<byte[]>> readIfShorterThan(String file, int bytes) {
+    return run(store -> {
+      byte[] stored = store.read(DATA + "/" + file, 0, bytes, new Parcel());
+      return stored.length == bytes ? Optional.empty() : Optional.of(verified(file, stored));
+    });
   }
 
   /** Empty if the file is missing or damaged. Any other failure says nothing about the file. */

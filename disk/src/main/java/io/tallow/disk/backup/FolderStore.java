@@ -26,6 +26,11 @@ record FolderStore(Path root, long writer) implements Store {
   }
 
   @Override
+  public boolean exists() {
+    return !Files.notExists(root);
+  }
+
+  @Override
   public void keepPrivate() throws IOException {
     volume().keepToOwner();
   }

@@ -45,6 +45,7 @@ record S3Store(String bucket, String prefix) implements Store {
   private static final int ATTEMPTS = 6;
   private static final int NOT_FOUND = 404;
   private static final int PRECONDITION_FAILED = 412;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final int NOT_IMPLEMENTED = 501;
 
   /** Time-outs, a write that met another, overload, and a server that is down behind its proxy. */
@@ -107,7 +108,14 @@ record S3Store(String bucket, String prefix) implements Store {
 
   @Override
   public byte[] read(String file, int offset, int length, Parcel through) throws IOException {
-    return get(file, "bytes=" + offset + "-" + (offset + length - 1), through);
+    try {
+      return get(file, "bytes=" + offset + "-" + (offset + length - 1), through);
+    } catch (IOException failure) {
+      if (statusOf(failure) == RANGE_NOT_SATISFIABLE) {
+        return new byte[0];
+      }
+      throw failure;
+    }
   }
 
   private byte[] get(String file, @Nullable String range, Parcel through) throws IOException {

@@ -14,6 +14,11 @@ interface Store {
     }
   }
 
+  /** A prefix in a bucket always does. */
+  default boolean exists() {
+    return true;
+  }
+
   /** Makes the place if it is missing. */
   void create() throws IOException;
 

@@ -27,10 +27,10 @@ record BackupOperations(Router router) {
   /** Long enough for a store that does not answer to be named as the cause. */
   private static final Duration FOLDER_LIMIT = Duration.ofSeconds(25);
 
-  private static final Duration USUAL_KEEP = Duration.ofDays(14);
   private static final Duration LONGEST_KEEP = Duration.ofDays(36_500);
 
   Operation backup(HttpCall call) {
+    refuseEmpty(call, "db", "incremental", "keep");
     boolean incremental = flag(call, "incremental");
     int keep = count(call, "keep");
     if (keep > 0 && !incremental) {
@@ -40,6 +40,7 @@ record BackupOperations(Router router) {
   }
 
   CompletableFuture<Operation> restore(HttpCall call) {
+    refuseEmpty(call, "db", "from", "number", "at", "before", "history", "ttl", "attach");
     String database = databaseOrAll(call);
     String folder = call.required("folder");
     int number = count(call, "number");
@@ -86,7 +87,11 @@ record BackupOperations(Router router) {
   }
 
   CompletableFuture<Operation> startArchive(HttpCall call) {
-    long seconds = call.number("keep", USUAL_KEEP.toSeconds());
+    refuseEmpty(call, "keep");
+    if (call.parameter("keep") == null) {
+      return onArchives(new Operation.StartArchive(call.required("folder")));
+    }
+    long seconds = call.number("keep");
     if (seconds > LONGEST_KEEP.toSeconds()) {
       throw invalid("an archive can be kept for " + LONGEST_KEEP.toDays() + " days at most");
     }
@@ -99,7 +104,12 @@ record BackupOperations(Router router) {
   }
 
   CompletableFuture<Operation> handOver(HttpCall call) {
+    refuseEmpty(call, "cancel");
+    boolean force = flag(call, "force");
     if (!flag(call, "cancel")) {
+      if (force) {
+        throw invalid("force is for a cancellation");
+      }
       return onArchives(new Operation.HandOver());
     }
     return router
@@ -108,7 +118,7 @@ record BackupOperations(Router router) {
             Optional.ofNullable(nodes.archive())
                 .map(Reports.Archive::handOver)
                 .map(ArchiveState.HandOver::number))
-        .thenCompose(number -> onArchives(new Operation.CancelHandOver(number.orElse(0L))));
+        .thenCompose(number -> onArchives(new Operation.CancelHandOver(number.orElse(0L), force)));
   }
 
   CompletableFuture<Operation> forgetHistory(HttpCall call) {
@@ -140,6 +150,10 @@ record BackupOperations(Router router) {
   /** A leader of an earlier release would pass over what it does not know. */
   private CompletableFuture<?> requireArchives() {
     return router.require(Feature.ARCHIVE, "an archive");
+  }
+
+  private static void refuseEmpty(HttpCall call, String... names) {
+    List.of(names).forEach(call::refuseIfEmpty);
   }
 
   private static TallowException invalid(String message) {

@@ -52,6 +52,15 @@ public final class HttpCall {
     return target.parameter(name);
   }
 
+  /** For a parameter whose absence means something, which an unset variable must not mean. */
+  public void refuseIfEmpty(String name) {
+    if (target.parameters.containsKey(name) && parameter(name) == null) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          "the parameter '" + name + "' is empty; give it a value, or leave it out");
+    }
+  }
+
   public String required(String name) {
     String value = parameter(name);
     if (value == null) {

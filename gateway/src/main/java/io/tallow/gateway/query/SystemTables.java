@@ -19,6 +19,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.SystemTable;
+import io.tallow.wire.ArchiveState;
 import io.tallow.wire.GatewayRequest.Queries;
 import io.tallow.wire.GatewayRequest.Query;
 import io.tallow.wire.Reports;
@@ -158,7 +159,14 @@ final class SystemTables {
               archive ->
                   archive.otherClaims().isEmpty() ? null : String.join(",", archive.otherClaims())),
           new Field<>("activity", TEXT, Reports.Archive::activity),
-          new Field<>("error", TEXT, Reports.Archive::error));
+          new Field<>("error", TEXT, Reports.Archive::error),
+          new Field<>(
+              "last_gap_from",
+              TIMESTAMP,
+              archive -> gapOf(archive, gap -> timeOf(gap.fromMillis()))),
+          new Field<>(
+              "last_gap_to", TIMESTAMP, archive -> gapOf(archive, gap -> timeOf(gap.toMillis()))),
+          new Field<>("last_gap_cause", TEXT, archive -> gapOf(archive, ArchiveState.Gap::cause)));
   private static final List<Field<Moment>> TRAFFIC =
       List.of(
           new Field<>("time", TIMESTAMP, Moment::nanos),
@@ -307,5 +315,11 @@ final class SystemTables {
 
   private static @Nullable Long timeOf(long millis) {
     return millis == 0 ? null : TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  private static @Nullable Object gapOf(
+      Reports.Archive archive, Function<ArchiveState.Gap, @Nullable Object> part) {
+    ArchiveState.Gap gap = archive.lastGap();
+    return gap == null ? null : part.apply(gap);
   }
 }

@@ -158,7 +158,8 @@ final class Fitness {
   private void judge() {
     String found = reachesFew ? "it reaches few storage hosts" : null;
     if (isProbed() && advice.standAside()) {
-      found = "the leader finds its host starting, starved, slow or cut off";
+      found =
+          "the leader finds its host starting, starved, slow or cut off, or its site handed over";
     }
     if (found != null && trouble == null) {
       LOG.warn("sending clients to other gateways: {}", found);

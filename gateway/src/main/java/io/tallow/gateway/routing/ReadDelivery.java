@@ -500,7 +500,8 @@ final class ReadDelivery<R, T> {
       // A node that is overloaded is asked again only while it would have time to answer.
       boolean late = context.patience().remaining().compareTo(OVERLOAD_PAUSE.multipliedBy(2)) < 0;
       boolean lacksSnapshot = error.code() == ErrorCode.SERIALIZATION_FAILURE;
-      if (!error.code().isTemporary() || lacksSnapshot || (overloaded && late && sent)) {
+      boolean isFinal = !error.code().isTemporary() || error.code() == ErrorCode.HANDED_OVER;
+      if (isFinal || lacksSnapshot || (overloaded && late && sent)) {
         fail(error);
         return;
       }

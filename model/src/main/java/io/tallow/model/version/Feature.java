@@ -41,6 +41,9 @@ public enum Feature {
   /** The catalog holds alerts. */
   ALERTS(6),
 
+  /** Storage nodes read the archive's files back. */
+  READ_BACK(7),
+
   /** A backup is one checkpoint, and a restore fills many tables at once. */
   CHECKPOINTS(6),
   /** The cluster can write an archive, and restore from one. */

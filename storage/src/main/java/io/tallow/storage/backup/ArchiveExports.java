@@ -9,6 +9,7 @@ import io.tallow.disk.backup.Pack;
 import io.tallow.storage.region.Change;
 import io.tallow.storage.region.CheckpointedRegion;
 import io.tallow.storage.region.Services;
+import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.ArchiveRequest.ArchiveLog;
 import io.tallow.wire.ArchiveRequest.ArchiveRegions;
 import io.tallow.wire.ArchiveRequest.Destination;
@@ -50,12 +51,16 @@ final class ArchiveExports {
     return once(request.to(), folder -> copyPiece(request, folder));
   }
 
+  CompletableFuture<?> readBack(ArchiveRequest.ReadBack request) {
+    return once(request.to(), folder -> new ArchiveInspection(folder, pace, request).run());
+  }
+
   private <R> CompletableFuture<?> once(
       Destination to, Function<ArchiveFolder, CompletableFuture<R>> work) {
     CompletableFuture<?> task = tasks.get(to);
     if (task == null) {
       var folder = new ArchiveFolder(services.loop(), to.folder());
-      task = folder.requireClaim(to.history()).thenCompose(_ -> work.apply(folder));
+      task = folder.requireSameAs(to).thenCompose(_ -> work.apply(folder));
       tasks.put(to, task);
       task.whenComplete((_, _) -> services.loop().schedule(RESULT_LASTS, () -> tasks.remove(to)));
     }

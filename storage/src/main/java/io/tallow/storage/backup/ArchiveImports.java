@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.disk.SharedLog;
 import io.tallow.disk.backup.ArchiveFolder;
+import io.tallow.disk.backup.Parcel;
 import io.tallow.model.ObjectName;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.storage.region.CheckpointedRegion;
@@ -244,7 +245,7 @@ final class ArchiveImports {
                 Arrays.copyOfRange(bytes, offset, length < 0 ? bytes.length : offset + length));
       }
       readInPart.add(place);
-      return folder.read(place, offset, length);
+      return folder.read(place, offset, length, new Parcel());
     }
 
     /** The engine cannot name the file of a part that it has found damaged. */

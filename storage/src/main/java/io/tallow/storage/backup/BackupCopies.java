@@ -76,6 +76,7 @@ public final class BackupCopies {
     return switch (request) {
       case ArchiveRequest.ArchiveLog log -> toArchive.copy(log);
       case ArchiveRequest.ArchiveRegions regions -> toArchive.copy(regions);
+      case ArchiveRequest.ReadBack check -> toArchive.readBack(check);
       case ArchiveRequest.RecoverRegion recover -> fromArchive.recover(recover);
       case ArchiveRequest.FindOldestArchived find -> fromArchive.findOldest(find);
       case ArchiveRequest.SearchArchived search -> fromArchive.search(search);

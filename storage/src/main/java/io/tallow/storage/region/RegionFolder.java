@@ -47,7 +47,7 @@ public final class RegionFolder implements RegionObjects {
   public RegionFolder(Services services, long regionId, long epoch, Placement placement) {
     this.services = services;
     inherited = services.inheritances().partsOf(regionId);
-    remote = new RemoteObjects(services.loop());
+    remote = new RemoteObjects(services.loop(), services.remoteReads());
     this.regionId = regionId;
     this.epoch = epoch;
     this.placement = placement;

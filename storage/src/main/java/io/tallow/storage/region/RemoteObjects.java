@@ -3,6 +3,7 @@ package io.tallow.storage.region;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.disk.backup.ArchiveFolder;
+import io.tallow.disk.backup.Parcel;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
@@ -16,6 +17,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads those of a region's objects that lie in an archive, and not on the disk nodes (S29). The
@@ -24,12 +27,19 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class RemoteObjects {
   private final Loop loop;
+  private final @Nullable RemoteReads limits;
   private final Map<ObjectName, Archived.Place> places = new ConcurrentHashMap<>(0);
   private final AtomicLong bytes = new AtomicLong();
   private volatile String folder = "";
 
+  /** For a copy, which holds up nothing and so may wait for as long as the archive takes. */
   public RemoteObjects(Loop loop) {
+    this(loop, null);
+  }
+
+  RemoteObjects(Loop loop, @Nullable RemoteReads limits) {
     this.loop = loop;
+    this.limits = limits;
   }
 
   /** Any thread may call it. */
@@ -80,16 +90,19 @@ public final class RemoteObjects {
   public CompletableFuture<byte[]> read(ObjectName name, int offset, int length) {
     Archived.Place place = requireNonNull(places.get(name));
     var archive = new ArchiveFolder(loop, folder);
-    CompletableFuture<byte[]> read =
-        offset == 0 && length < 0
-            ? archive.read(place)
-            : archive.read(place, offset, length < 0 ? place.length() - offset : length);
-    return read.exceptionally(failure -> {
-      TallowException error = TallowException.of(failure);
-      // The request is not at fault, and a collector that heard so would throw its rows away.
-      throw error.code().isTemporary()
-          ? error
-          : new TallowException(ErrorCode.CORRUPT, String.valueOf(error.getMessage()));
-    });
+    Function<Parcel, CompletableFuture<byte[]>> read =
+        parcel ->
+            offset == 0 && length < 0
+                ? archive.read(place, parcel)
+                : archive.read(
+                    place, offset, length < 0 ? place.length() - offset : length, parcel);
+    return (limits == null ? read.apply(new Parcel()) : limits.read(archive, read))
+        .exceptionally(failure -> {
+          TallowException error = TallowException.of(failure);
+          // The request is not at fault, and a collector that heard so would throw its rows away.
+          throw error.code().isTemporary()
+              ? error
+              : new TallowException(ErrorCode.CORRUPT, String.valueOf(error.getMessage()));
+        });
   }
 }

@@ -25,4 +25,5 @@ public record Services(
     BackgroundBudget background,
     ReplayMemory replays,
     Inheritances inheritances,
+    RemoteReads remoteReads,
     ConfirmedClock clock) {}

@@ -5,6 +5,9 @@ import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** An address and a volume, with at most one process. */
 public final class Machine {
@@ -22,6 +25,8 @@ public final class Machine {
   long maxDiskNanos = 2_000_000;
   final SimulatedClock monotonic = new SimulatedClock();
   final SimulatedClock steady = new SimulatedClock();
+  UnaryOperator<Callable<?>> outside = UnaryOperator.identity();
+  CompletableFuture<?> outsideAnswers = CompletableFuture.completedFuture(null);
 
   Machine(World world, Address address) {
     this.world = world;
@@ -159,6 +164,16 @@ public final class Machine {
   /** Sets the longest that blocking work takes. */
   public void slowDisk(Duration longest) {
     maxDiskNanos = longest.toNanos();
+  }
+
+  /** Work on backups' and archives' folders goes through this, as through its own mounts. */
+  public void reachOutsideBy(UnaryOperator<Callable<?>> mounts) {
+    outside = mounts;
+  }
+
+  /** Such work hangs until then. */
+  public void holdOutsideUntil(CompletableFuture<?> release) {
+    outsideAnswers = release;
   }
 
   public boolean isRunning() {

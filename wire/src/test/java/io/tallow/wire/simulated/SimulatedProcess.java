@@ -244,6 +244,13 @@ final class SimulatedProcess implements Loop, Network {
     return result;
   }
 
+  @Override
+  @SuppressWarnings("unchecked") // The mounts pass the result on.
+  public <T> CompletableFuture<T> offloadAt(String place, Callable<T> work) {
+    return machine.outsideAnswers.thenCompose(
+        _ -> offload(() -> (T) machine.outside.apply(work).call()));
+  }
+
   private void within(long nanos, Threads threads, Runnable task) {
     world.afterTask(() ->
         world.at(world.nanoTime() + world.random().nextLong(nanos + 1), () -> run(threads, task)));

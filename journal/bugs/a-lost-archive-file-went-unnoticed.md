@@ -1,0 +1,9 @@
+# A lost file passed the lag and a hand-over
+
+**Found by** an outside test, which removed one object's file. The hand-over succeeded, and the next site's restore failed as a whole.
+
+**Cause.** Nothing read the archive's files back.
+
+**Fix.** `Inspector` has storage nodes check a few regions after each round, and all of them after a find and for a hand-over. The next round copies anew what was lost, and the moments before it are listed as damaged. See [the decision](../the-archive-trusts-the-folder.md).
+
+**Test.** `ArchiveMishapsTest.aHandOverEndsOnlyOnceALostFileIsReplaced`, and `ArchiveOnBadStoresTest`, which catches a node that reads nothing back.

@@ -1,0 +1,9 @@
+# A step of the leader's clock gave another moment
+
+**Found by** outside tests. After a clock had been two hours ahead, each `--at` of the next two hours gave the moment of the step. A slow clock got moments pruned early, a fast one stopped pruning, and `lag` stayed 0.
+
+**Cause.** The search, pruning and the lag all took the dates of rounds to rise.
+
+**Fix.** `TimeSearch` needs exactly one place where the clock passed the time, without a leap. `Timeline` counts age only as far as the number of rounds bears it out. The lag runs on the monotonic clock. See [the decision](../the-archive-trusts-the-folder.md).
+
+**Test.** `ArchiveClocksTest`.

@@ -1,0 +1,87 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.ArchiveRequest;
+import io.tallow.wire.Archived;
+import io.tallow.wire.Archived.Wish;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Operation.Restore.Ttl;
+import io.tallow.wire.Token;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a cluster makes of a folder that is already in use. */
+final class ArchiveFoldersTest extends SqlStage {
+  private static final Duration KEEP = Duration.ofDays(90);
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aStartWithoutAKeepLeavesTheFoldersAsItIs(int rounds) {
+    var archive = StageArchive.start(stage, root, KEEP);
+    for (int i = 1; i < rounds; i++) {
+      archive.awaitRound();
+    }
+    archive.stop();
+    for (Stage site : List.of(new Stage(2), stage)) {
+      assertThat(site.run(new Operation.StartArchive(root.toString())).failure()).isNull();
+      assertThat(site.state().archive().keepMillis()).isEqualTo(KEEP.toMillis());
+    }
+    stage.run(new Operation.StartArchive(root.toString(), 60_000));
+    assertThat(archive.report().keepMillis()).isEqualTo(60_000);
+  }
+
+  @Test
+  void otherFilesBesideAnArchiveDoNotKeepTheNextSiteOut() throws IOException {
+    Files.createDirectory(root.resolve("lost+found"));
+    assertThat(stage.run(new Operation.StartArchive(root.toString())).failure()).isNull();
+    assertThat(stage.state().archive().keepMillis()).isEqualTo(Duration.ofDays(14).toMillis());
+    assertThat(stage.run(new Operation.Backup(DATABASE, "" + root.resolve("nightly"))).failure())
+        .isNull();
+    StageArchive.start(new Stage(2), root);
+  }
+
+  @Test
+  void aMomentAmidARestoreHasNeitherItsDatabasesNorTheirTokens() {
+    run(tableWithTtl("none"), days(1, 10));
+    stage.await(stage.ask(new AdminRequest.CreateToken("meters", DATABASE, Token.Right.READ, "a")));
+    var first = StageArchive.start(stage, root.resolve("first"));
+    first.awaitRound();
+
+    Stage site = new Stage(2);
+    new TextClient(site.world, site.cluster)
+        .decide(Stage.DATABASE, "DROP DATABASE " + Stage.DATABASE);
+    site.stopLoad();
+    var own = StageArchive.start(site, root.resolve("second"));
+    var release = site.cluster.holdStorageRequests(ArchiveRequest.RecoverRegion.class::isInstance);
+    site.await(site.start(restoreOfAll(site, first)));
+    own.awaitRound();
+    assertThat(site.state().catalog().findDatabase(DATABASE)).isNotNull();
+    assertThat(restoreOfAll(site, own).databases()).isEmpty();
+    Stage third = new Stage(3);
+    assertThat(third.run(restoreOfAll(third, own)).failure()).isNull();
+    assertThat(third.state().catalog().tokens()).isEmpty();
+
+    release.complete(null);
+    site.until("the restore", () -> site.running("restore") == null);
+    own.awaitRound();
+    assertThat(restoreOfAll(site, own).databases()).contains(DATABASE);
+  }
+
+  private static Operation.RestoreAll restoreOfAll(Stage site, StageArchive archive) {
+    String folder = archive.folder().toString();
+    Archived.Found found =
+        site.await(site.ask(new AdminRequest.FindCheckpoint(folder, Wish.LATEST)));
+    return new Operation.RestoreAll(found.databases(), folder, 0, Ttl.NONE, found.point(), false);
+  }
+}

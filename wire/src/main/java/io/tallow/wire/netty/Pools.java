@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallow.wire.runtime.WorkerThreads;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
@@ -38,8 +36,15 @@ final class Pools {
           named("blocking"),
           (task, _) -> OVERFLOW.execute(task));
 
-  private static final int THREADS_FOR_A_PLACE = 16;
-  private static final Map<String, Executor> BY_PLACE = new ConcurrentHashMap<>();
+  private static final PlaceThreads OUTSIDE =
+      new PlaceThreads(
+          new ThreadPoolExecutor(
+              0,
+              Integer.MAX_VALUE,
+              IDLE_SECONDS,
+              SECONDS,
+              new SynchronousQueue<>(),
+              named("outside")));
 
   private record Workers(ThreadPoolExecutor pool) implements WorkerThreads {
     @Override
@@ -62,7 +67,7 @@ final class Pools {
   private Pools() {}
 
   static Executor of(String place) {
-    return BY_PLACE.computeIfAbsent(place, _ -> queueing(named("outside"), THREADS_FOR_A_PLACE));
+    return task -> OUTSIDE.execute(place, task);
   }
 
   private static ThreadFactory named(String name) {

@@ -40,6 +40,20 @@ final class QuotasTest {
   }
 
   @Test
+  void theSeriesOfATableThatIsDroppedAndBroughtBackCountOnce() {
+    run("ALTER DATABASE south SET (max_series = 3)");
+    String lines = "t,k=a v=1i 1\nt,k=b v=1i 1";
+    assertThat(write(lines)).isEqualTo(204);
+
+    run("DROP TABLE t");
+    run("UNDROP TABLE t");
+
+    assertThat(write(lines)).isEqualTo(204);
+    assertThat(write("t,k=c v=1i 1")).isEqualTo(204);
+    assertThat(write("t,k=d v=1i 1")).isEqualTo(400);
+  }
+
+  @Test
   void theSeriesOfUpsertsCount() {
     run("ALTER DATABASE south SET (max_series = 1)");
     run("INSERT INTO t VALUES ('2020-01-01', 'a', 1) ON CONFLICT DO NOTHING");

@@ -58,7 +58,7 @@ final class AwaitedSeries {
   }
 
   private void requireRoom(ActiveSeries active) {
-    if (active.room(plan.nowNanos()) <= awaited.size()) {
+    if (!active.hasRoomFor(awaited.size() + 1L, plan.nowNanos())) {
       throw plan.refuseSeries(active);
     }
   }

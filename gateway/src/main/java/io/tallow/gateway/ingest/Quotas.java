@@ -3,11 +3,13 @@ package io.tallow.gateway.ingest;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.gateway.catalog.Catalog;
+import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.runtime.Loop;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +35,7 @@ final class Quotas {
 
   private final Map<Long, ActiveSeries> series = new HashMap<>();
 
+  private final Map<Long, DatabaseView> views = new HashMap<>();
   private long tidiedAt;
 
   Quotas(Loop loop, long bytesForSeries) {
@@ -53,10 +56,22 @@ final class Quotas {
         series.put(database.id(), known);
       }
     }
+    if (known != null) {
+      follow(catalog.database(database.name()), known);
+    }
     if (known != null && Math.abs(loop.nanoTime() - tidiedAt) >= TIDY_PERIOD) {
       tidy(catalog, nowNanos);
     }
     return known;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A view is replaced whenever its tables change.
+  private void follow(DatabaseView view, ActiveSeries counted) {
+    if (views.put(view.database().id(), view) != view) {
+      counted.tablesChanged(() ->
+          LongOpenHashSet.toSet(
+              view.tables().values().stream().mapToLong(table -> table.schema().id())));
+    }
   }
 
   /** Databases that are gone or idle must give up their memory, though nobody asks for them. */
@@ -69,12 +84,13 @@ final class Quotas {
           || catalog.database(name).database().options().maxSeries() != counted.quota()) {
         forget(id);
       } else {
-        var _ = counted.room(nowNanos);
+        counted.advanceTo(nowNanos);
       }
     }
   }
 
   private void forget(long databaseId) {
+    views.remove(databaseId);
     ActiveSeries known = series.remove(databaseId);
     if (known != null) {
       known.close();

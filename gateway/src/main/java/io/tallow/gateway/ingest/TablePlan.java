@@ -38,6 +38,8 @@ public final class TablePlan {
 
   private record Piece(int region, RowBatchWriter writer) {}
 
+  private static final int BYTES_PER_WANTED_COLUMN = 64;
+
   private final WritePlan plan;
   private final String name;
   private final @Nullable TableView table;
@@ -143,6 +145,7 @@ public final class TablePlan {
       throw refuse(
           "table '" + name + "' would have more than " + TableSchema.MOST_COLUMNS + " columns");
     }
+    added.keySet().forEach(column -> plan.encoded(BYTES_PER_WANTED_COLUMN + column.length()));
     wanted.putAll(added);
     plan.countWanted(added.size());
     incomplete = true;
@@ -321,8 +324,8 @@ public final class TablePlan {
   void withholdRows() {
     Arrays.fill(writers, null);
     pieces.clear();
-    if (activeSeries != null) {
-      activeSeries.withdraw(newSeries, plan.nowNanos());
+    if (activeSeries != null && table != null) {
+      activeSeries.withdraw(table.schema().id(), newSeries, plan.nowNanos());
     }
   }
 

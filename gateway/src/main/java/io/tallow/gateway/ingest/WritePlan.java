@@ -64,6 +64,7 @@ public final class WritePlan {
   /** The samples that earlier plans have stored, by table. */
   private final Map<String, Long> settled = new HashMap<>();
 
+  private long encoderBytes;
   private long expiryNanos;
   private boolean isOnOneHost;
   private boolean makesFloatCells;
@@ -132,8 +133,19 @@ public final class WritePlan {
   /** Keeps the charge ahead of the batches, or throws. */
   void encoded(int bytes) {
     encodedBytes += bytes;
-    if (PEAK_PER_BYTE * encodedBytes > chargedBytes && memory != null) {
-      long total = PEAK_PER_BYTE * (encodedBytes + CHARGED_AHEAD_BYTES);
+    chargePeak();
+  }
+
+  /** Charges for what the encoder is about to allocate for itself. */
+  void holdWhileEncoding(long bytes) {
+    encoderBytes += bytes;
+    chargePeak();
+  }
+
+  private void chargePeak() {
+    long peak = PEAK_PER_BYTE * encodedBytes + encoderBytes;
+    if (peak > chargedBytes && memory != null) {
+      long total = peak + PEAK_PER_BYTE * CHARGED_AHEAD_BYTES;
       memory.charge(total - chargedBytes);
       chargedBytes = total;
     }

@@ -31,7 +31,7 @@ class ActiveSeriesTest {
     assertThat(series.lacksMemory()).isTrue();
     assertThat(LongStream.of(admitted).allMatch(key -> admits(series, key, START + 1))).isTrue();
 
-    assertThat(series.room(START + 200 * MINUTE)).isEqualTo(15_000_000);
+    assertRoom(series, 15_000_000, START + 200 * MINUTE);
     assertThat(memory.held()).isZero();
   }
 
@@ -60,10 +60,10 @@ class ActiveSeriesTest {
         }
       }
       if (isWithdrawn) {
-        series.withdraw(added, now);
+        series.withdraw(1, added, now);
         newKeys.forEach((long key) -> lastMinutes.remove(key));
       }
-      assertThat(series.room(now)).isEqualTo(20_000 - lastMinutes.size());
+      assertRoom(series, 20_000 - lastMinutes.size(), now);
     }
   }
 
@@ -74,10 +74,15 @@ class ActiveSeriesTest {
     assertThat(series.admit(1, 7, START, added) && series.admit(1, 8, START, added)).isTrue();
     assertThat(admits(series, 7, START + 1)).isTrue();
 
-    series.withdraw(added, START);
+    series.withdraw(1, added, START);
 
     assertThat(series.holds(1, 7)).isTrue();
     assertThat(series.holds(1, 8)).isFalse();
+  }
+
+  private static void assertRoom(ActiveSeries series, long room, long now) {
+    assertThat(series.hasRoomFor(room, now)).isTrue();
+    assertThat(series.hasRoomFor(room + 1, now)).isFalse();
   }
 
   private static boolean admits(ActiveSeries series, long key, long now) {

@@ -18,4 +18,9 @@ the whole tail before the region serves. To the leader that is an ordinary flush
 
 **Cost.** Such a region needs room on the disks in order to open, and waits until there is some. A tail from a node of the same size does not.
 
+It also stays closed while the guard holds its flush back. Serving is impossible without that flush, and a flush that has ended three owners must not be tried on all the others.
+
+A tester of the fix found that a failed try left its objects on the disks, so that room which was freed in steps was never enough. A try now deletes them, keeping what the committed manifest lists.
+The same tester saw a held region replayed again and again. It now asks the leader first.
+
 **Test.** `LongTailTest`, and `LessMemoryTest` in the simulator.

@@ -22,9 +22,13 @@ final class LessMemoryTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyRegionOpensWithAllItsRowsThoughNodesFailMeanwhile(long seed) {
-    var stage = new Stage(seed, Duration.ofMinutes(3), cluster -> cluster.flushBytes = 32 << 20);
-    stage.world.runFor(Duration.ofSeconds(10));
+    var stage = new Stage(seed, Duration.ofMinutes(3));
+    stage.until("a manifest", () -> stage.region().contents().manifest() != null);
     List<Machine> owners = stage.cluster.machines(Role.STORAGE);
+    stage.cluster.flushBytes = 32 << 20;
+    owners.forEach(Machine::kill);
+    owners.forEach(stage.cluster::bootIfDown);
+    stage.world.runFor(Duration.ofSeconds(10));
     var hasCommittedWhileOpening = new AtomicBoolean();
     stage
         .world

@@ -81,6 +81,8 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   final List<byte[]> earlierLog = new ArrayList<>();
 
   long mostUnflushedBytes;
+  int logReads;
+  boolean permitsRewrites = true;
 
   final CoordinatorClient coordinator;
   final ColumnarEngine engine;
@@ -144,7 +146,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
       case CoordinatorRequest.AcquireLease _ -> new CoordinatorRequest.Lease(++lease, 1, false);
       case CommitManifest commit ->
           new CoordinatorRequest.Committed(acceptsCommit.test(commit), PLACEMENT, neverAccepted);
-      case CoordinatorRequest.BeginRewrite _ -> new CoordinatorRequest.Permit(true);
+      case CoordinatorRequest.BeginRewrite _ -> new CoordinatorRequest.Permit(permitsRewrites);
       case CoordinatorRequest.CheckVersions _ ->
           new CoordinatorRequest.Versions(List.of(), List.of(schema(currentVersion)));
       default -> Done.DONE;
@@ -270,6 +272,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   @Override
   public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
     mostUnflushedBytes = Math.max(mostUnflushedBytes, engine.unflushedBytes());
+    logReads++;
     long entry = span.firstEntry();
     return CompletableFuture.completedFuture(
         entry < earlierLog.size()

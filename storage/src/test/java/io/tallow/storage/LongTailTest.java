@@ -62,6 +62,36 @@ class LongTailTest {
   }
 
   @Test
+  void aTryThatFillsTheDisksGivesItsRoomBack() {
+    leaveTail(100);
+    assertThat(stateAfterAWhile()).isEqualTo(RegionState.SERVING);
+    int needed = bench.objects.size();
+    bench.closeRegion(1);
+    bench.objects.clear();
+
+    bench.roomForObjects = needed - 1;
+    assertThat(stateAfterAWhile(2)).isEqualTo(RegionState.OPENING);
+    bench.roomForObjects = needed;
+
+    assertThat(stateAfterAWhile(2)).isEqualTo(RegionState.SERVING);
+    assertThat(rows()).isEqualTo(100 * ROWS_PER_ENTRY);
+  }
+
+  @Test
+  void whileItsFlushIsHeldBackItIsNotReplayedAgain() {
+    leaveTail(100);
+    bench.permitsRewrites = false;
+    assertThat(stateAfterAWhile()).isEqualTo(RegionState.OPENING);
+    int reads = bench.logReads;
+
+    assertThat(stateAfterAWhile()).isEqualTo(RegionState.OPENING);
+    assertThat(bench.logReads).isEqualTo(reads);
+
+    bench.permitsRewrites = true;
+    assertThat(stateAfterAWhile()).isEqualTo(RegionState.SERVING);
+  }
+
+  @Test
   void aTailThatFitsNeedsNoRoomOnTheDisks() {
     leaveTail(10);
     bench.roomForObjects = 0;
@@ -84,9 +114,13 @@ class LongTailTest {
   }
 
   private RegionState stateAfterAWhile() {
-    bench.serve(1);
+    return stateAfterAWhile(1);
+  }
+
+  private RegionState stateAfterAWhile(long index) {
+    bench.serve(index);
     bench.world.runFor(Duration.ofSeconds(2));
-    return bench.serve(1).state();
+    return bench.serve(index).state();
   }
 
   private long rows() {

@@ -30,6 +30,7 @@ final class Opening {
   private final long started;
   private int failures;
   private boolean isTakeover;
+  private boolean needsFlush;
 
   Opening(Services services, Region region, Function<Region, PartFlushes> partFlushes) {
     this.partFlushes = partFlushes;
@@ -54,19 +55,22 @@ final class Opening {
   private void attempt() {
     isTakeover = false;
     if (region.state() == RegionState.OPENING) {
+      RegionSpec spec = region.spec();
       rebuild(flushes ->
-          Replay.whole(services, region.spec(), region.folder(), region.recentBatches(), flushes));
+          Replay.whole(services, spec, region.folder(), region.recentBatches(), flushes));
     }
   }
 
   private void rebuild(Function<PartFlushes, CompletableFuture<RegionStore>> replay) {
     RegionSpec spec = region.spec();
     PartFlushes flushes = partFlushes.apply(region);
-    replay
-        .apply(flushes)
+    // While the flush is held back, a replay would only keep other regions from opening.
+    (needsFlush
+            ? flushes.askLeader().thenCompose(_ -> replay.apply(flushes))
+            : replay.apply(flushes))
         .whenComplete((store, failure) -> {
           if (failure != null) {
-            retry(failure);
+            retry(failure, flushes);
           } else if (region.state() != RegionState.OPENING) {
             store.close();
           } else if (flushes.hasBegun()) {
@@ -90,7 +94,7 @@ final class Opening {
           }
           store.close();
           if (failure != null) {
-            retry(failure);
+            retry(failure, flushes);
           }
         });
   }
@@ -109,7 +113,9 @@ final class Opening {
         (services.loop().nanoTime() - started) / 1_000_000);
   }
 
-  private void retry(Throwable failure) {
+  private void retry(Throwable failure, PartFlushes flushes) {
+    needsFlush |= flushes.isNeeded();
+    flushes.giveUp();
     if (++failures == FAILURES_BEFORE_WARNING) {
       logger.warn(
           "Region {} cannot open yet: {}",

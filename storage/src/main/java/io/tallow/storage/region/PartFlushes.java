@@ -11,6 +11,15 @@ public interface PartFlushes {
 
   boolean hasBegun();
 
+  /** Fails while the leader holds the region's flushes back. The first part asks it too. */
+  CompletableFuture<?> askLeader();
+
+  /** Whether the replay has needed a flush, also one that could not begin. */
+  boolean isNeeded();
+
+  /** Deletes the parts of a try that has failed, since they may be what has filled the disks. */
+  void giveUp();
+
   /**
    * Stores the last rows, commits all parts, and gives the new manifest. After a failure the store
    * must not serve, since no manifest lists its objects.

@@ -16,14 +16,14 @@ import io.tallow.storage.region.Services;
 import io.tallow.wire.CoordinatorRequest.BeginRewrite;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
 import io.tallow.wire.StorageRequest.RegionState;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a region open whose tail was left by a node with more memory. The replay's rows go into
  * objects a part at a time, all to the disks that the region had at first. One commit then replaces
- * the whole tail, before the region serves, so that for S14 it is a flush like any other. Nothing
- * is deleted here: the region's next rewrite collects the garbage.
+ * the whole tail, before the region serves, so that for S14 it is a flush like any other.
  */
 final class ReplayFlush implements PartFlushes {
   private final Services services;
@@ -36,6 +36,10 @@ final class ReplayFlush implements PartFlushes {
   /** The manifest that the replay started from. */
   private final @Nullable ObjectName previous;
 
+  /** What that manifest needs. The store lists other objects once it has flushed a part. */
+  private @Nullable List<ObjectName> committedObjects;
+
+  private boolean isPermitted;
   private boolean hasBegun;
   private long placementVersion;
 
@@ -56,25 +60,50 @@ final class ReplayFlush implements PartFlushes {
 
   @Override
   public CompletableFuture<?> flushPart(RegionStore store) {
-    return (hasBegun ? completedFuture(true) : begin())
+    return (hasBegun ? completedFuture(true) : begin(store))
         .thenCompose(_ -> {
           RegionStore.Rewrite part = flush(store);
           return write(part).thenRun(part::install);
         });
   }
 
-  /** The leader is asked first, so that it can count the owners that are lost in a flush. */
-  private CompletableFuture<Boolean> begin() {
-    var request = new BeginRewrite(lease, region.spec().regionId(), true, false);
-    return services
-        .coordinator()
-        .call(request, ManifestCommit.CALL_LIMIT)
-        .thenApply(permit -> {
-          require(permit.granted(), "its flushes are held back");
+  private CompletableFuture<?> begin(RegionStore store) {
+    committedObjects = store.retainedObjects();
+    // Those of an earlier owner that failed in the same way.
+    giveUp();
+    return askLeader()
+        .thenRun(() -> {
           hasBegun = true;
           placementVersion = region.folder().beginRewrite(false);
-          return true;
         });
+  }
+
+  /** The leader counts the owners that are lost in a flush. */
+  @Override
+  public CompletableFuture<?> askLeader() {
+    var request = new BeginRewrite(lease, region.spec().regionId(), true, false);
+    return isPermitted
+        ? completedFuture(true)
+        : services
+            .coordinator()
+            .call(request, ManifestCommit.CALL_LIMIT)
+            .thenAccept(permit -> {
+              require(permit.granted(), "its flushes are held back");
+              isPermitted = true;
+            });
+  }
+
+  @Override
+  public boolean isNeeded() {
+    return committedObjects != null;
+  }
+
+  @Override
+  public void giveUp() {
+    if (committedObjects != null && region.state() == RegionState.OPENING) {
+      region.folder().failed();
+      region.folder().collectGarbage(committedObjects);
+    }
   }
 
   @Override
@@ -98,7 +127,11 @@ final class ReplayFlush implements PartFlushes {
                         logEnd,
                         false))
                 .thenApply(isCommitted -> {
+                  if (!isCommitted) {
+                    region.folder().refused();
+                  }
                   require(isCommitted, "its flush was refused");
+                  committedObjects = null;
                   last.install();
                   region.tail().flushBegan(logEnd);
                   region.tail().flushEnded(true);

@@ -20,6 +20,8 @@ where a cancel or a time-out stops it. Names have SQL's limit, a parameter count
 | A limit on sources times columns | It would refuse by a guess what memory can decide |
 | One window for all moving averages, by running sums | It loses digits, and one infinite value spoils all later rows |
 
+A later tester found that a pattern of five names over 3,000 measurements was refused as too slow, in 0.6.0 too. Patterns in `FROM` now move to a worker in the same way.
+
 **Measured.** Beside 37 such statements on a gateway of 1 GB, another tenant's longest gap between writes was 0.9 s once, and otherwise at most 0.3 s.
 
 **Test.** `InfluxQlGuardsTest`.

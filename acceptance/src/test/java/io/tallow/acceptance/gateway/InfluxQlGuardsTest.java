@@ -188,6 +188,27 @@ class InfluxQlGuardsTest {
   }
 
   @Test
+  void patternsThatAreSlowOverManyNamesAreAnswered() throws IOException {
+    root.execute(null, "CREATE DATABASE many WITH (regions = 1)");
+    String name = "metric_".repeat(30);
+    root.store(
+        "many",
+        IntStream.range(0, 200)
+            .mapToObj(i -> name + i + " v=" + i + " 1")
+            .collect(Collectors.joining("\n")));
+    String pattern =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "x" + i)
+            .collect(Collectors.joining("|", "/(", "|_199)/"));
+
+    assertThat(ask(root, "many", "SELECT v FROM " + pattern).text()).contains(",199]]");
+    assertThat(ask(root, "many", "SHOW MEASUREMENTS WITH MEASUREMENT =~ " + pattern).text())
+        .contains("[[\"" + name + "199\"]]");
+    assertThat(ask(root, "wide", "SELECT " + pattern.replace("_199", "c3999") + " FROM w").text())
+        .contains(",3999]]");
+  }
+
+  @Test
   void aParameterCountsAtEachUse() throws IOException {
     String form =
         "db=north&params=%s&q=%s"

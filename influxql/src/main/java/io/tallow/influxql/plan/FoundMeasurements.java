@@ -3,13 +3,16 @@ package io.tallow.influxql.plan;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.influxql.syntax.Statement;
+import io.tallow.model.TableSchema;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** What each name in a SELECT's FROM, and in those of its subqueries, stands for. */
 final class FoundMeasurements {
   private final Scope scope;
+  private final IdentityHashMap<TableSchema, Measurement> byTable = new IdentityHashMap<>();
   private final Map<Statement.Measurements, List<Measurement>> byName = new HashMap<>();
 
   FoundMeasurements(Statement.Select select, Measurements catalog) {
@@ -22,10 +25,14 @@ final class FoundMeasurements {
       switch (source) {
         case Statement.Select inner -> find(inner, catalog);
         case Statement.Measurements named ->
-            byName.computeIfAbsent(
-                named, _ -> catalog.find(named).stream().map(catalog::read).toList());
+            byName.computeIfAbsent(named, _ -> read(catalog.find(named), catalog));
       }
     }
+  }
+
+  private List<Measurement> read(List<TableSchema> tables, Measurements catalog) {
+    Costs.parts(tables.size() / 4);
+    return tables.stream().map(table -> byTable.computeIfAbsent(table, catalog::read)).toList();
   }
 
   Scope scope() {

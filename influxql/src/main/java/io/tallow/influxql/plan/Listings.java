@@ -24,9 +24,11 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -94,6 +96,7 @@ final class Listings {
             ? List.of(new Statement.Measurements(null, null, EVERY_NAME))
             : show.sources();
     SortedMap<String, List<Measurement>> found = new TreeMap<>(Resolver.BY_NAME);
+    Set<Long> seen = new HashSet<>();
     for (Statement.Measurements source : sources) {
       String database = source.database() == null ? show.database() : source.database();
       var named = new Statement.Measurements(database, source.policy(), source.name());
@@ -102,6 +105,9 @@ final class Listings {
               ? measurements.find(named)
               : measurements.findInAnyPolicy(named);
       for (TableSchema table : tables) {
+        if (!seen.add(table.id())) {
+          continue;
+        }
         // The coordinator has confirmed the tables that a pattern finds, so no region need.
         boolean isConfirmed = !readsRows() && source.name() instanceof Expr.Regex;
         found

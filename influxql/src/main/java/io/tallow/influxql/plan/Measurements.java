@@ -11,9 +11,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the tables that a statement names, with the client's rights. */
 record Measurements(Tables tables, Scope scope) {
+
+  private record Matching(String database, Expr.@Nullable Regex regex) {}
 
   /** Those of one policy. */
   List<TableSchema> find(Statement.Measurements named) {
@@ -36,7 +39,7 @@ record Measurements(Tables tables, Scope scope) {
 
   /** The databases that stand for a database's named policies, if the client may read them. */
   List<Database> policiesOf(String database) {
-    Costs.looks(tables.databases().size());
+
     return tables.databases().stream()
         .filter(each -> Scope.isPolicy(each.name(), database))
         .toList();
@@ -44,15 +47,14 @@ record Measurements(Tables tables, Scope scope) {
 
   private List<TableSchema> find(String database, Expr name) {
     if (name instanceof Expr.Regex regex) {
-      Map<String, TableSchema> all = new LinkedHashMap<>();
-      for (TableSchema table : tables.allIn(database)) {
-        Costs.looks(2);
-        if (isMeasurement(table)) {
-          all.put(table.name(), table);
-        }
-      }
-      return Regexes.among(all.keySet(), regex).stream().map(all::get).toList();
+      return tables.computed(
+          new Matching(database, regex),
+          () -> {
+            Map<String, TableSchema> all = allIn(database);
+            return () -> Regexes.among(all.keySet(), regex).stream().map(all::get).toList();
+          });
     }
+
     TableSchema table = tables.exactly(database, ((Expr.Ref) name).name());
     if (table != null && !isMeasurement(table)) {
       throw new TallowException(
@@ -61,6 +63,21 @@ record Measurements(Tables tables, Scope scope) {
               .formatted(table.name(), table.isView() ? "view" : "table without a time"));
     }
     return table == null ? List.of() : List.of(table);
+  }
+
+  /** All of a statement's patterns see one state of the catalog. */
+  private Map<String, TableSchema> allIn(String database) {
+    return tables.computed(
+        new Matching(database, null),
+        () -> {
+          Map<String, TableSchema> all = new LinkedHashMap<>();
+          for (TableSchema table : tables.allIn(database)) {
+            if (isMeasurement(table)) {
+              all.put(table.name(), table);
+            }
+          }
+          return () -> all;
+        });
   }
 
   private static boolean isMeasurement(TableSchema table) {

@@ -8,7 +8,6 @@ import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
-import io.tallow.model.memory.Scratch;
 import io.tallow.sql.plan.Expressions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -96,9 +95,7 @@ final class Regexes {
     String[] all = names.toArray(String[]::new);
     Expression test = matches(new Expression.Column(0, ValueType.TEXT), regex);
     Rows rows = Rows.of(all.length, List.of(new Vector.Texts(all, all.length)));
-    return Arrays.stream(Scratch.briefly(() -> Evaluator.select(test, rows)))
-        .mapToObj(row -> all[row])
-        .toList();
+    return Arrays.stream(Evaluator.select(test, rows)).mapToObj(row -> all[row]).toList();
   }
 
   private static String inSql(String source) {

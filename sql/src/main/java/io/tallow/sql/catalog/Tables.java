@@ -12,6 +12,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import io.tallow.model.draft.StagedName;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.memory.Scratch;
 import io.tallow.model.version.Feature;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
@@ -77,6 +78,7 @@ public final class Tables {
   private final Map<Long, TableSchema> named = new LinkedHashMap<>();
   private final Map<Integer, Supplier<Page>> outcomes = new HashMap<>();
   private final Map<Long, TableSchema> readForValues = new LinkedHashMap<>();
+  private final Map<Object, Supplier<?>> computed = new HashMap<>();
   private boolean refreshed;
   private final Set<Long> tablesOfFirstStep = new HashSet<>();
   private @Nullable Function<List<TableSchema>, CompletableFuture<?>> firstStep;
@@ -353,12 +355,34 @@ public final class Tables {
   }
 
   /**
-   * Gives what to throw so that binding begins again after some work. The statement then still
-   * rests on the versions named so far.
+   * Gives the result of work that may be slow, the same each time that the statement is bound. If
+   * it is too slow for the session's thread, a worker does it, and binding begins again afterwards.
+   *
+   * @param prepare takes from the session what the work needs, and gives that work
    */
-  public RuntimeException pendingOn(CompletableFuture<?> work) {
+  @SuppressWarnings("unchecked") // A key always stands for the same work.
+  public <T> T computed(Object key, Supplier<Supplier<T>> prepare) {
+    Supplier<?> known = computed.get(key);
+    if (known != null) {
+      return (T) known.get();
+    }
+    Supplier<T> work = prepare.get();
+    try {
+      T result = Scratch.briefly(work);
+      computed.put(key, () -> result);
+      return result;
+    } catch (TallowException refusal) {
+      if (!Scratch.isTooSlow(refusal)) {
+        throw refusal;
+      }
+    }
     readForValues.putAll(named);
-    return new Pending(work);
+    throw new Pending(
+        backend
+            .compute(work)
+            .<Supplier<T>>handle(
+                (result, failure) -> failure == null ? () -> result : failing(failure))
+            .thenAccept(outcome -> computed.put(key, outcome)));
   }
 
   /** Sets a step that must have run for all the named tables together before any is read. */
@@ -382,6 +406,10 @@ public final class Tables {
       backend.hold(COPIES_OF_A_VALUE * valuesRead);
       return () -> rows;
     }
+    return failing(failure);
+  }
+
+  private static <T> Supplier<T> failing(Throwable failure) {
     if (TallowException.unwrap(failure) instanceof TallowException refusal) {
       return () -> {
         throw refusal;

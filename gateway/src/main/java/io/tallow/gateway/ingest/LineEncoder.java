@@ -92,6 +92,11 @@ public final class LineEncoder implements LineParser.Sink {
   }
 
   @Override
+  public void charge(long bytes) {
+    plan.holdWhileEncoding(bytes);
+  }
+
+  @Override
   public void refuse(int lineNumber, String cause) {
     plan.refusals().add("line", lineNumber, cause, refusingTable);
     refusingTable = null;

@@ -164,8 +164,10 @@ public final class SampleEncoder {
     if (!Precision.MILLISECONDS.canScale(millis)) {
       flaw = "a time is outside the years 1677 to 2262";
     } else {
-      samples =
-          2 * sampleCount < samples.length ? samples : Arrays.copyOf(samples, 2 * samples.length);
+      if (2 * sampleCount == samples.length) {
+        plan.holdWhileEncoding(2L * Long.BYTES * samples.length);
+        samples = Arrays.copyOf(samples, 2 * samples.length);
+      }
       samples[2 * sampleCount] = Precision.MILLISECONDS.toNanos(millis);
       samples[2 * sampleCount++ + 1] = bits;
     }

@@ -10,7 +10,13 @@ import java.util.Deque;
  */
 final class SpareSinks {
   private static final int FIRST_BYTES = 512;
-  private static final int MOST_KEPT_BYTES = 2 << 20;
+
+  /** There are two workers for each core, and together they keep a thirty-second of the heap. */
+  private static final long MOST_KEPT_BYTES =
+      Math.min(
+          2 << 20,
+          Runtime.getRuntime().maxMemory() / 64 / Runtime.getRuntime().availableProcessors());
+
   private static final ThreadLocal<SpareSinks> OWN = ThreadLocal.withInitial(SpareSinks::new);
 
   private final Deque<ByteSink> spare = new ArrayDeque<>();

@@ -22,6 +22,9 @@ final class UsualLines {
   /** What a table costs beside its columns, counted in columns. */
   private static final int COLUMNS_PER_TABLE = 4;
 
+  /** A long name counts as several columns. */
+  private static final int LETTERS_PER_COLUMN = 48;
+
   /** When it is full, it starts afresh only after so many misses, or it would only ever fill. */
   private static final int MISSES_BEFORE_CLEARING = 100_000;
 
@@ -47,7 +50,8 @@ final class UsualLines {
   synchronized void remember(
       TableSchema table, Line line, Column[] bySlot, int[] idsBySlot, boolean fitsAsSent) {
     Usual old = byTable.get(table.id());
-    int added = line.count() + (old == null ? COLUMNS_PER_TABLE : -old.ids.length);
+    Column[] columns = Arrays.copyOf(bySlot, line.count());
+    int added = weightOf(columns) + (old == null ? COLUMNS_PER_TABLE : -weightOf(old.columns));
     if (heldColumns + added > MOST_COLUMNS) {
       if (++missesWhileFull == MISSES_BEFORE_CLEARING) {
         byTable.clear();
@@ -57,7 +61,6 @@ final class UsualLines {
       return;
     }
     heldColumns += added;
-    Column[] columns = Arrays.copyOf(bySlot, line.count());
     int[] ids = Arrays.copyOf(idsBySlot, columns.length);
     BitSet used = new BitSet();
     for (Column column : columns) {
@@ -66,5 +69,11 @@ final class UsualLines {
     byTable.put(
         table.id(),
         new Usual(table.version(), new LineShape(line), columns, ids, used, fitsAsSent));
+  }
+
+  private static int weightOf(Column[] columns) {
+    return Arrays.stream(columns)
+        .mapToInt(column -> 1 + column.name().length() / LETTERS_PER_COLUMN)
+        .sum();
   }
 }

@@ -31,6 +31,9 @@ public final class LineParser {
     /** Lines are numbered from 1. */
     void refuse(int lineNumber, String cause);
 
+    /** Told of memory that the parser is about to take. It may throw, which ends the request. */
+    default void charge(long bytes) {}
+
     /** Says what a table's first line will probably look like. It changes no result. */
     default @Nullable LineShape expect(Name table, int tableNumber) {
       return null;
@@ -67,7 +70,7 @@ public final class LineParser {
     this.sink = sink;
     text = new TextScanner(body);
     numbers = new NumberScanner(body, text);
-    names = new Names(body, text);
+    names = new Names(body, text, sink::charge);
   }
 
   /** Hands each line to the sink. Lines without a timestamp get {@code nowNanos}. */

@@ -7,12 +7,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the names that the parser could not predict. Equal names come back as one object. */
 final class Names {
   static final int MAX_NAME_BYTES = 255;
   static final int MAX_NAMES = 100_000;
+
+  private static final long BYTES_PER_NAME = 192;
+
+  /** As written, as a text, and three times while the array of all names doubles. */
+  private static final long COPIES_OF_A_NAME = 5;
 
   /** As InfluxDB 1 reads them, and as its export writes them. */
   private static final String ESCAPED_IN_NAMES = ", =\"";
@@ -21,6 +27,7 @@ final class Names {
 
   private final byte[] bytes;
   private final TextScanner text;
+  private final LongConsumer charge;
   private final Known tables = new Known();
   private final Known keys = new Known();
 
@@ -34,7 +41,9 @@ final class Names {
     final List<@Nullable Name> byNumber = new ArrayList<>();
   }
 
-  Names(Body body, TextScanner text) {
+  /** {@code charge} is told of the memory that each new name is about to take. */
+  Names(Body body, TextScanner text, LongConsumer charge) {
+    this.charge = charge;
     this.bytes = body.bytes();
     this.text = text;
   }
@@ -72,6 +81,7 @@ final class Names {
     int keyEnd = hasEscapedQuote && escaped.equals(ESCAPED_IN_TAGS) ? end : writtenEnd;
     int number = known.numbers.intern(bytes, start, keyEnd - start);
     if (number == known.byNumber.size()) {
+      charge.accept(BYTES_PER_NAME + COPIES_OF_A_NAME * (end - start));
       known.byNumber.add(null);
     }
     Name name = known.byNumber.get(number);

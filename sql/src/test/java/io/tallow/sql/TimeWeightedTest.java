@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.TableSchema;
 import io.tallow.model.View;
+import io.tallow.model.expression.Timestamps;
 import io.tallow.model.scan.ScanPlan;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +137,43 @@ class TimeWeightedTest {
     assertThat(client.run(query.replace("time +", "time -"))).containsExactly("01:00:00");
   }
 
+  /** In Paris, 30 March 2025 had 23 hours. The turbine gave a steady 1 kW. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT AREA FROM (SELECT LOCAL AS t, power FROM fleet) s WHERE DAY @ 23
+          SELECT AREA FROM (SELECT date_trunc('day', LOCAL) AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE DAY @ 23
+          SELECT AREA FROM (SELECT date_trunc('day', LOCAL) AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE DAY GROUP BY t::date @ 23
+          SELECT AREA FROM (SELECT date_trunc('hour', t) AS t, avg(power) AS power FROM (SELECT LOCAL AS t, power FROM fleet) r WHERE DAY GROUP BY 1) s @ 23
+          SELECT AREA FROM (SELECT max(LOCAL) AS t, avg(power) AS power FROM fleet GROUP BY time_bucket('1 hour', time)) s WHERE DAY @ 23
+          SELECT AREA FROM (SELECT time_bucket_gapfill('1 day', t, '2025-03-30', '2025-03-31') AS t, avg(power) AS power FROM (SELECT LOCAL AS t, power FROM fleet) r GROUP BY 1) s @ 23
+          SELECT AREA FROM (SELECT LOCAL AS t, power FROM fleet) s GROUP BY time_bucket_gapfill('12 hours', t, '2025-03-30', '2025-03-31') @ 11 12
+          SELECT max(area), max(t) FROM (SELECT t, AREA OVER () AS area FROM (SELECT DISTINCT LOCAL AS t, power FROM fleet) s WHERE DAY) w @ 22|2025-03-30_23:00:00
+          SELECT (SELECT AREA FROM (SELECT LOCAL AS t, power FROM fleet) s WHERE t >= d AND t < d + INTERVAL '1 day') FROM (VALUES (TIMESTAMP '2025-03-29'), ('2025-03-30')) v (d) ORDER BY d @ 24 23
+          SELECT AREA FROM (SELECT time - INTERVAL '1 month' AS t, power FROM fleet) s WHERE t >= '2025-02-27' AND t < '2025-03-01' @ 120
+          SELECT AREA FROM (SELECT d AT TIME ZONE 'Europe/Paris' AS t, 1 AS power FROM (VALUES (TIMESTAMP '2025-03-30')) v (d)) s WHERE t < '2025-03-30 22:00Z' @ 23
+          """)
+  void aShownTimeWeighsItsStoredInstants(String query, String expected) {
+    client.backend.rows.clear();
+    client.backend.now = nanosAt("00:00") + 280 * Timestamps.DAY;
+    for (long hour = 0; hour < 15 * 24; hour++) {
+      long time = client.backend.now - hour * Timestamps.HOUR;
+      client.backend.rows.add(Arrays.asList(time, "marge", "t01", 1.0, -1L, null));
+    }
+    String sql =
+        query
+            .replace("AREA", "integral(power, t, INTERVAL '1 hour', 'locf')")
+            .replace("LOCAL", "time AT TIME ZONE 'Europe/Paris'")
+            .replace("DAY", "t >= '2025-03-30' AND t < '2025-03-31'");
+    assertThat(client.run(sql))
+        .as(sql)
+        .map(row -> row.replace(' ', '_'))
+        .containsExactly(expected.split(" "));
+  }
+
   /** Each source hides a stretch of time, through which the last value before it would hold. */
   @ParameterizedTest
   @CsvSource(
@@ -206,6 +245,7 @@ class TimeWeightedTest {
       textBlock =
           """
           time >= START AND time < END @ name, time_bucket_gapfill('1 day', time) @ marge|22000|2 none|null|null
+          time >= (SELECT START) AND time <= (SELECT max(time) + INTERVAL '65 minutes' FROM fleet) @ name @ marge|22000|2 none|null|1
           time >= START AND time <= END @ name @ marge|22000|2 none|null|1
           time > START AND time <= END @ name, time_bucket_gapfill('1 day', time) @ marge|22000|2 none|null|null
           """)
@@ -256,6 +296,11 @@ class TimeWeightedTest {
       textBlock =
           """
           SELECT integral(power, time, INTERVAL '1 month') FROM fleet @ no months
+          SELECT integral(power, time), integral(power * price, time) FROM fleet JOIN (VALUES (TIMESTAMPTZ '2024-07-01 09:00Z', 2), ('2024-07-01 11:00Z', 3)) p (hour, price) ON hour = date_trunc('hour', time) WHERE time < now() @ looked up by time
+          SELECT integral(n, t), integral(power, t) FROM (SELECT time_bucket('1 hour', time) AS t, power, count(*) AS n FROM fleet GROUP BY 1, 2) s @ group by that key
+          SELECT integral(power, time AT TIME ZONE farm) FROM fleet @ the stored time
+          SELECT integral(power, t) FROM (SELECT time AS t, power FROM fleet UNION ALL SELECT time + INTERVAL '1 year', power FROM fleet) u @ the stored time
+          SELECT integral(power, t) FROM (SELECT time AT TIME ZONE 'Europe/Paris' AS t, power FROM fleet) s WHERE t < '2023-10-29 02:30' @ comes twice
           SELECT integral(power, time, max_gap => '1 month') FROM fleet @ max_gap of integral() must be greater than zero, and have no months
           SELECT coverage(power, time, max_gap => '0 s') FROM fleet @ greater than zero
           SELECT coverage(power, time, max_gap => NULL) FROM fleet @ must not be null

@@ -155,7 +155,7 @@ public final class TimeGrain {
   }
 
   /** A short bucket in a zone is the time, less how far its reading is into the bucket. */
-  private static Expression.@Nullable Bucket shortLocalBucket(Expression key, Expression time) {
+  public static Expression.@Nullable Bucket shortLocalBucket(Expression key, Expression time) {
     return key instanceof Expression.Call start
             && start.operation() == Operation.SUBTRACT
             && start.argument(0).equals(time)

@@ -198,10 +198,13 @@ public sealed interface Node {
    * One end of a range, which says that {@code time operation value} holds.
    *
    * @param mayBeWidened see {@link ColumnIds#mayBeWidened}
+   * @param shownBy if there are any, the value bounds the time after these shifts and changes of
+   *     zone. The planner solves that once the value is known.
    */
-  record Edge(Operation operation, Expression value, boolean mayBeWidened) {
-    public Edge(Operation operation, Expression value) {
-      this(operation, value, false);
+  record Edge(
+      Operation operation, Expression value, boolean mayBeWidened, List<Expression.Call> shownBy) {
+    public Edge with(Operation newOperation, Expression newValue, boolean newMayBeWidened) {
+      return new Edge(newOperation, newValue, newMayBeWidened, shownBy);
     }
 
     /** Its value as the client wrote it. A range lasts up to there, whichever rows it takes in. */
@@ -216,7 +219,7 @@ public sealed interface Node {
     }
 
     Edge map(UnaryOperator<Expression> change) {
-      return new Edge(operation, change.apply(value), mayBeWidened);
+      return with(operation, change.apply(value), mayBeWidened);
     }
 
     public boolean isEnd() {

@@ -93,6 +93,24 @@ public final class Nodes {
             .toList();
   }
 
+  /** A group or a window, with each of those changed. */
+  public static Node mapTimeWeighted(Node step, UnaryOperator<Reduction.TimeWeighted> change) {
+    UnaryOperator<Reduction> any =
+        each -> each instanceof Reduction.TimeWeighted weighted ? change.apply(weighted) : each;
+    if (step instanceof Node.Window(Node input, var partition, var order, var calls)) {
+      UnaryOperator<WindowCall> call =
+          each ->
+              each.reduction() instanceof Reduction.TimeWeighted weighted
+                  ? new WindowCall(
+                      each.kind(), List.of(), false, change.apply(weighted), each.frame())
+                  : each;
+      return new Node.Window(input, partition, order, mapValues(calls, call));
+    }
+    return step instanceof Node.Group(Node input, var keys, var reductions)
+        ? new Node.Group(input, keys, mapValues(reductions, any))
+        : step;
+  }
+
   public static List<Node> inputs(Node node) {
     return switch (node) {
       case Node.Table _, Node.Values _, Node.Shared _ -> List.of();

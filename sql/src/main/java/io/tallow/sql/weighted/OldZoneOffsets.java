@@ -73,6 +73,6 @@ record OldZoneOffsets(Planner planner, Node.Weigh step) {
   }
 
   private Expression.@Nullable Bucket bucketFrom(long start) {
-    return TimeGrain.of(step.keys().values(), step.bucket(), start);
+    return new KeyGrain(step.bucket()).of(step.keys().values(), start);
   }
 }

@@ -30,6 +30,12 @@ enum Refusal {
   UNCLEAR_TIME(
       "needs its time from one column, and not from a window function or a recursive or random WITH"
           + " query: store those rows in a table first"),
+  UNCLEAR_SHIFT(
+      "cannot find the stored time behind a zone that varies, a UNION of different zones or shifts,"
+          + " or a bucket of a time that is shifted by days or months: give it the stored time"),
+  BROKEN_RANGE(
+      "cannot end its range at a reading that comes twice, as when the clocks go back or a shift by"
+          + " months merges days: write the range with the stored time"),
   NULL_BY_TIME(
       "cannot leave out samples by their time, as a FILTER, nullif or a CASE without ELSE may: write"
           + " the range in WHERE, or give a value with ELSE or coalesce"),

@@ -9,6 +9,7 @@ import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.plan.TimeRange;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -51,6 +52,7 @@ final class SampleTests {
   /** Ranks and a sample's other times. A test of one may leave out all later samples. */
   private final Set<Column> inOrder = new HashSet<>();
 
+  private List<JoinedRows> lookups = List.of();
   private boolean mayRunOut;
 
   SampleTests(Node.Group group) {
@@ -136,17 +138,17 @@ final class SampleTests {
    * Refuses what breaks the rule. Returns the conditions that must go with the range.
    *
    * @param range times that are known to hold the whole range
-   * @param inputs the aggregates' values and their time
+   * @param aggregates each is judged alone, so that none can excuse another
    * @param isDraft see {@link JoinedRows#spansRange}
    */
   Set<Expression> check(
-      Expression time, TimeRange range, List<Expression> inputs, boolean isDraft) {
+      Expression time, TimeRange range, List<Reduction.TimeWeighted> aggregates, boolean isDraft) {
     List<Test> written = List.copyOf(tests);
     for (boolean hasMore = true; hasMore; ) {
       // One table may be matched with the time of another.
       hasMore = tests.removeIf(this::isMatch);
     }
-    List<JoinedRows> lookups = lookups(written);
+    lookups = lookups(written);
     joined.stream()
         .filter(each -> !lookups.contains(each) && each.equality() != null)
         .forEach(each -> ofSample.addAll(each.times()));
@@ -168,13 +170,14 @@ final class SampleTests {
       }
     }
     joined.forEach(each -> each.check(byTime));
-    Refusal.NULL_BY_TIME.throwIf(inputs.stream().anyMatch(byLookup::mayBlank));
-    Set<Column> weighed = Nodes.withSources(Expressions.columns(inputs), rows);
-    mayRunOut |= lookups.stream().anyMatch(each -> each.hasAny(weighed));
-    // A value that needs a missing row's field is missing data. Any other would only be hidden.
-    weighed.removeIf(byTime::decide);
-    Refusal.SAMPLES_PICKED_BY_LOOKUP.throwIf(
-        lookups.stream().anyMatch(each -> each.isNeeded() && !each.hasAny(weighed)));
+    for (Reduction.TimeWeighted aggregate : aggregates) {
+      Refusal.NULL_BY_TIME.throwIf(aggregate.inputs().stream().anyMatch(byLookup::mayBlank));
+      Set<Column> weighed = sourcesOf(aggregate);
+      // A value that needs a missing row's field is missing data. Any other would only be hidden.
+      weighed.removeIf(byTime::decide);
+      Refusal.SAMPLES_PICKED_BY_LOOKUP.throwIf(
+          lookups.stream().anyMatch(each -> each.isNeeded() && !each.hasAny(weighed)));
+    }
     return spanning;
   }
 
@@ -188,17 +191,17 @@ final class SampleTests {
           .forEach(test -> inputs.addAll(Expressions.columns(List.of(test.condition))));
       pickedBy.put(each, Nodes.withSources(inputs, rows));
     }
-    List<JoinedRows> lookups = new ArrayList<>(joined);
-    lookups.removeIf(each -> !each.isLookup(own));
-    for (int next = 0; next < lookups.size(); next++) {
-      List<Column> found = foundBy(lookups.get(next));
+    List<JoinedRows> all = new ArrayList<>(joined);
+    all.removeIf(each -> !each.isLookup(own));
+    for (int next = 0; next < all.size(); next++) {
+      List<Column> found = foundBy(all.get(next));
       for (JoinedRows each : joined) {
-        if (!lookups.contains(each) && !Collections.disjoint(pickedBy.get(each), found)) {
-          lookups.add(each);
+        if (!all.contains(each) && !Collections.disjoint(pickedBy.get(each), found)) {
+          all.add(each);
         }
       }
     }
-    return lookups;
+    return all;
   }
 
   /**
@@ -216,9 +219,10 @@ final class SampleTests {
     return found;
   }
 
-  /** Whether all samples from some time on may be left out, though no bound says so. */
-  boolean mayRunOut() {
-    return mayRunOut;
+  /** Whether all its samples from some time on may be left out, though no bound says so. */
+  boolean mayRunOut(Reduction.TimeWeighted aggregate) {
+    Set<Column> weighed = sourcesOf(aggregate);
+    return mayRunOut || lookups.stream().anyMatch(each -> each.hasAny(weighed));
   }
 
   /** The joined columns that equal the samples' time or a bucket of it, each with that value. */
@@ -248,6 +252,10 @@ final class SampleTests {
 
   private Set<Column> sourcesOf(Expression value) {
     return Nodes.withSources(Expressions.columns(List.of(value)), rows);
+  }
+
+  private Set<Column> sourcesOf(Reduction aggregate) {
+    return Nodes.withSources(Expressions.columns(aggregate.inputs()), rows);
   }
 
   private boolean isMatch(Test test) {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,9 +74,9 @@ record SeriesOfRows(ColumnIds ids) {
    * Returns the rows, with the values that name the series of each.
    *
    * @param keys those of the aggregate's groups or partitions that do not read the time
-   * @param measured the columns that its values read
+   * @param isMeasured whether every aggregate reads a column as its value
    */
-  Projection find(Node rows, Expression time, List<Expression> keys, Set<Column> measured) {
+  Projection find(Node rows, Expression time, List<Expression> keys, Predicate<Column> isMeasured) {
     Traced traced = trace(rows, time);
     if (traced.doubt != null) {
       throw refusal(traced.doubt);
@@ -88,7 +89,7 @@ record SeriesOfRows(ColumnIds ids) {
     traced.open.forEach((column, kind) -> {
       if (grouped.contains(column)) {
         series.add(column);
-      } else if (kind == Open.NEEDED && !measured.contains(column)) {
+      } else if (kind == Open.NEEDED && !isMeasured.test(column)) {
         throw refusal(
             "a subquery's groups, with a key that is no tag (group by that key here too)");
       }

@@ -8,7 +8,6 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
-import io.tallow.model.expression.TimeGrain;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Aggregate;
@@ -33,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -61,22 +59,19 @@ public final class TimeWeightedPlanner {
     this.time = group.time();
   }
 
-  public static Layout plan(Planner planner, Node.Weigh step) {
-    Predicate<Node.Edge> isKnown = edge -> !Expressions.reads(edge.value(), _ -> true);
-    List<Node.Edge> range = step.range().stream().filter(isKnown).toList();
-    List<Node.Edge> ends = step.ends().stream().filter(isKnown).toList();
-    if (!range.equals(step.range()) || !ends.equals(step.ends())) {
-      return onlyAsOutline(
-          plan(
-              planner,
-              new Node.Weigh(
-                  step.input(),
-                  step.series(),
-                  range,
-                  ends,
-                  step.bucket(),
-                  step.keys(),
-                  step.reductions())));
+  public static Layout plan(Planner planner, Node.Weigh written) {
+    Node.Weigh step =
+        new Node.Weigh(
+            written.input(),
+            written.series(),
+            known(written.range()),
+            known(written.ends()),
+            written.bucket(),
+            written.keys(),
+            written.reductions());
+    if (step.range().size() < written.range().size()
+        || step.ends().size() < written.ends().size()) {
+      return onlyAsOutline(plan(planner, step));
     }
     if (step.others().isEmpty()) {
       return new TimeWeightedPlanner(planner, step).weighted();
@@ -90,6 +85,13 @@ public final class TimeWeightedPlanner {
     return planner.exactly(
         Weighings.beside(step, others, planner.ids()),
         Expressions.concat(step.keys().keySet(), step.reductions().keySet()));
+  }
+
+  private static List<Node.Edge> known(List<Node.Edge> edges) {
+    return edges.stream()
+        .filter(edge -> !Expressions.reads(edge.value(), _ -> true))
+        .map(Shift::solved)
+        .toList();
   }
 
   /** EXPLAIN shows a step before its subqueries have been read, but it cannot run like that. */
@@ -134,7 +136,7 @@ public final class TimeWeightedPlanner {
         times.first(),
         times.last(),
         now,
-        TimeGrain.of(group.keys().values(), group.bucket()),
+        new KeyGrain(group.bucket()).of(group.keys().values()),
         null);
   }
 

@@ -80,7 +80,7 @@ final class UncutComparisons {
     return sides.stream()
         .map(side ->
             Microseconds.reachesEnd(side)
-                ? new Node.Edge(side, Microseconds.endOf(start), true)
-                : new Node.Edge(side, start));
+                ? edge.with(side, Microseconds.endOf(start), true)
+                : edge.with(side, start, false));
   }
 }

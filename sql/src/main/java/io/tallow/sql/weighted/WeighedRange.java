@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +32,11 @@ final class WeighedRange {
     OPEN,
     /** A union. */
     BRANCH,
+    /** A union without ALL. Rows of other times cannot change which of its rows are repeats. */
+    DISTINCT_BRANCH,
     /** Groups, a limit or a window. More rows would change those, so a range stays in force. */
     CLOSED
   }
-
-  private static final Set<Operation> SHIFTS =
-      Set.of(
-          Operation.ADD, Operation.SHIFT, Operation.CAST, Operation.TO_LOCAL, Operation.FROM_LOCAL);
 
   private final ColumnIds ids;
   private final Node rows;
@@ -138,12 +137,23 @@ final class WeighedRange {
                 each.inputs().stream().limit(1).forEach(input -> inputs.put(column, input)));
         Expression input = inputs.get(source);
         Refusal.UNCLEAR_TIME.throwIf(input == null || input.type() != source.type());
-        yield below(node, Expressions.replace(time, inputs), Depth.CLOSED);
+        yield below(
+            node,
+            Expressions.replace(time, inputs),
+            isOfUnion(group, depth) ? Depth.DISTINCT_BRANCH : Depth.CLOSED);
       }
       case Node.Union union -> inBranches(union, time, depth == Depth.OPEN ? Depth.BRANCH : depth);
       case Node.Join join -> inJoin(join, source, time, depth);
       case Node.Weigh _ -> throw new IllegalArgumentException("outer aggregates are read first");
     };
+  }
+
+  /** Whether the groups only drop the repeats of a union, or those of a table in its branch. */
+  private static boolean isOfUnion(Node.Group group, Depth depth) {
+    return depth != Depth.CLOSED
+        && group.isDistinct()
+        && ((group.input() instanceof Node.Union && !group.keys().isEmpty())
+            || (depth == Depth.DISTINCT_BRANCH && Nodes.tableOf(group.input()) != null));
   }
 
   private Node below(Node step, Expression time, Depth depth) {
@@ -177,9 +187,13 @@ final class WeighedRange {
     hasOuterJoin |= keepsOther;
     Node other = join.side(side.other());
     joined.add(other);
-    if ((join.kind() == Node.Kind.SINGLE || (isInner && isOneRow(other)))
-        && Nodes.referenced(other).stream()
-            .noneMatch(read -> isMadeIn(rows, read) && !isMadeIn(other, read))) {
+    // The subqueries of an outer join's ON are joined to the side that it keeps.
+    for (Node kept = other; kept instanceof Node.Join subquery; kept = subquery.left()) {
+      if (subquery.kind() == Node.Kind.SINGLE && runsAlone(subquery.right())) {
+        scalars.add(subquery.right());
+      }
+    }
+    if ((join.kind() == Node.Kind.SINGLE || (isInner && isOneRow(other))) && runsAlone(other)) {
       scalars.add(other);
       if (isInner && other instanceof Node.Values) {
         // A list of prices is still a lookup when it has just one.
@@ -196,6 +210,11 @@ final class WeighedRange {
         : below;
   }
 
+  private boolean runsAlone(Node subquery) {
+    return Nodes.referenced(subquery).stream()
+        .noneMatch(read -> isMadeIn(rows, read) && !isMadeIn(subquery, read));
+  }
+
   private List<Expression> withoutBounds(
       List<Expression> conditions, Expression time, Depth depth) {
     List<Expression> rest = new ArrayList<>();
@@ -207,9 +226,9 @@ final class WeighedRange {
               && operands.equals(List.of(operands.getFirst(), Constant.TRUE));
       List<Expression> parts =
           sparesNulls ? Expressions.conjuncts(condition.children().getFirst()) : List.of(condition);
-      List<Edge> stated = new ArrayList<>();
-      parts.forEach(part -> addEdge(part, time, depth, stated));
-      if (stated.size() < parts.size()) {
+      List<List<Edge>> ofParts = parts.stream().map(part -> edgesOf(part, time, depth)).toList();
+      List<Edge> stated = ofParts.stream().flatMap(List::stream).toList();
+      if (ofParts.stream().anyMatch(List::isEmpty)) {
         tests.addTest(condition);
         rest.add(condition);
       } else if (depth == Depth.CLOSED) {
@@ -224,17 +243,32 @@ final class WeighedRange {
     return rest;
   }
 
-  private void addEdge(Expression test, Expression time, Depth depth, List<Edge> stated) {
+  /** Gives none for a test that is no bound. */
+  private List<Edge> edgesOf(Expression test, Expression time, Depth depth) {
     Comparison written = Comparison.of(test);
     for (Comparison each : written == null ? List.<Comparison>of() : written.bothWays()) {
       // A joined table may turn out to have one row. If not, the planner refuses the range.
       boolean mayBeJoined = depth == Depth.OPEN && !each.isEquality();
+      if (Expressions.reads(each.right(), column -> !isFixed(column, mayBeJoined))) {
+        continue;
+      }
       Expression value = carried(time, each.left(), each.right());
-      if (value != null && !Expressions.reads(value, column -> !isFixed(column, mayBeJoined))) {
-        stated.add(new Edge(each.operation(), value));
-        return;
+      if (value != null) {
+        return List.of(new Edge(each.operation(), value, false, List.of()));
+      }
+      for (Expression part = each.left(); Shift.isStep(part); ) {
+        part = part.children().getFirst();
+        if (takesBoundsOf(time, part)) {
+          var steps = Shift.between(part, each.left()).steps();
+          return (each.isEquality()
+                  ? Stream.of(Operation.GREATER_OR_EQUAL, Operation.LESS_OR_EQUAL)
+                  : Stream.of(each.operation()))
+              .map(side -> new Edge(side, each.right(), false, steps))
+              .toList();
+        }
       }
     }
+    return List.of();
   }
 
   private boolean isFixed(Column column, boolean mayBeJoined) {
@@ -243,21 +277,22 @@ final class WeighedRange {
         || (mayBeJoined && joined.stream().anyMatch(each -> Nodes.provides(each, column)));
   }
 
-  /** Turns a bound of a part of the time into one of the time, or returns null if there is none. */
+  private static boolean takesBoundsOf(Expression time, Expression part) {
+    return time.equals(part) || (part instanceof Column && TimeGrain.isStartOfBucket(time, part));
+  }
+
+  /**
+   * Turns a bound of a part of the time into one of the time, or returns null if there is none.
+   * {@link StoredInstants} has left only even shifts, and steps that make an instant of a reading.
+   */
   private static @Nullable Expression carried(Expression time, Expression part, Expression bound) {
-    if (time.equals(part) || (part instanceof Column && TimeGrain.isStartOfBucket(time, part))) {
+    if (takesBoundsOf(time, part)) {
       return bound;
     }
-    if (time instanceof Expression.Call(Operation operation, var operands, var type)
-        && SHIFTS.contains(operation)
-        && type.isTimestamp()
-        && operands.getFirst().type().isTimestamp()
-        && operands.stream().skip(1).allMatch(Constant.class::isInstance)) {
-      Expression inner = carried(operands.getFirst(), part, bound);
-      List<Expression> constants = operands.subList(1, operands.size());
-      return inner == null
-          ? null
-          : new Expression.Call(operation, Expressions.concat(List.of(inner), constants), type);
+    if (time instanceof Expression.Call step
+        && (Shift.isStep(step) || step.operation() == Operation.FIRST_AT_LOCAL)) {
+      Expression inner = carried(step.argument(0), part, bound);
+      return inner == null ? null : Shift.over(inner, step);
     }
     return null;
   }

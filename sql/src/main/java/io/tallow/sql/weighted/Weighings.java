@@ -6,7 +6,6 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
-import io.tallow.model.expression.TimeGrain;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Copies;
@@ -49,7 +48,6 @@ public final class Weighings {
     this.group = group;
     aggregates = Nodes.timeWeightedAt(group);
     time = aggregates.getFirst().time();
-    Refusal.SEVERAL_TIMES.throwIf(aggregates.stream().anyMatch(each -> !each.time().equals(time)));
     tests = new SampleTests(group);
     range = new WeighedRange(ids, group.input(), time, tests);
     bucket = ids.next(time.type());
@@ -91,10 +89,12 @@ public final class Weighings {
 
   private static Node resolve(Node node, ColumnIds ids, boolean isDraft) {
     UnaryOperator<Node> weigh =
-        plain ->
-            plain instanceof Node.Group group
-                ? new Weighings(ids, group).weighed(isDraft)
-                : withSeries((Node.Window) plain, ids);
+        plain -> {
+          Node stored = new StoredInstants(ids).weighedIn(plain);
+          return stored instanceof Node.Group group
+              ? new Weighings(ids, group).weighed(isDraft)
+              : withSeries((Node.Window) stored, ids);
+        };
     Node step = isNeededAt(node) ? UncutComparisons.around(inPlainForm(node), ids, weigh) : node;
     return Nodes.mapInputs(step, input -> resolve(input, ids, isDraft));
   }
@@ -134,7 +134,7 @@ public final class Weighings {
                     rows,
                     weighted.time(),
                     window.partition(),
-                    Expressions.columns(weighted.inputs()));
+                    Expressions.columns(weighted.inputs())::contains);
         rows = series.input();
         Reduction apart =
             weighted.withInputs(Expressions.concat(weighted.inputs(), series.outputs()));
@@ -145,12 +145,7 @@ public final class Weighings {
   }
 
   private Node weighed(boolean isDraft) {
-    Set<Expression> spanning =
-        tests.check(
-            time,
-            knownRange(),
-            aggregates.stream().flatMap(each -> each.inputs().stream()).toList(),
-            isDraft);
+    Set<Expression> spanning = tests.check(time, knownRange(isDraft), aggregates, isDraft);
     Map<Column, Expression> keys = keys();
     Projection series =
         new SeriesOfRows(ids)
@@ -160,8 +155,10 @@ public final class Weighings {
                 keys.values().stream()
                     .filter(key -> !Expressions.reads(key, bucket::equals))
                     .toList(),
-                Expressions.columns(
-                    aggregates.stream().map(each -> each.inputs().getFirst()).toList()));
+                column ->
+                    aggregates.stream()
+                        .allMatch(
+                            each -> Expressions.reads(each.inputs().getFirst(), column::equals)));
     samples = series.input();
     if (!range.edges().isEmpty()
         && (range.hasOuterJoin() || Nodes.tableWithTime(samples, time) == null)) {
@@ -178,9 +175,11 @@ public final class Weighings {
     return beside(whole, (Node.Group) new Copies(ids, List.of()).overCopies(asWritten), ids);
   }
 
-  private TimeRange knownRange() {
+  /** Of a draft's range it matters only which ends it has. */
+  private TimeRange knownRange(boolean isDraft) {
     return range.edges().stream()
         .filter(edge -> !Expressions.reads(edge.value(), _ -> true))
+        .map(edge -> isDraft ? edge : Shift.solved(edge))
         .map(edge -> requireNonNull(TimeRange.statedBy(edge.on(time), time)))
         .reduce(TimeRange.ALL, TimeRange::intersect);
   }
@@ -190,7 +189,7 @@ public final class Weighings {
     Map<Column, Expression> equal = tests.equalTimes();
     Map<Column, Expression> keys =
         Nodes.mapValues(group.keys(), key -> overBucket(Expressions.replace(key, equal)));
-    Expression.Bucket grain = TimeGrain.of(keys.values(), bucket);
+    Expression.Bucket grain = new KeyGrain(bucket).of(keys.values());
     Refusal.UNCLEAR_KEY.throwIf(
         (grain != null && grain.width() == 1) || keys.values().stream().anyMatch(tests::readsTime));
     return keys;
@@ -224,18 +223,20 @@ public final class Weighings {
 
   /** A last value must not hold past a time from which on a subquery hides the rows. */
   private List<Node.Edge> ends() {
-    if (aggregates.stream().noneMatch(each -> each.span() == Aggregate.Function.HELD_SPAN)) {
+    if (aggregates.stream().allMatch(each -> each.span() == Aggregate.Function.LINEAR_SPAN)) {
       return List.of();
     }
     Refusal.NO_END.throwIf(
-        tests.mayRunOut()
+        aggregates.stream()
+                .anyMatch(
+                    each -> each.span() == Aggregate.Function.HELD_SPAN && tests.mayRunOut(each))
             && range.innerEnds().isEmpty()
             && range.edges().stream().noneMatch(Node.Edge::isEnd));
     return range.innerEnds().stream().map(this::edgeOf).toList();
   }
 
   private Node.Edge edgeOf(Node.Edge edge) {
-    return new Node.Edge(
+    return edge.with(
         edge.operation(),
         aboveSamples(edge.value()),
         ids.mayBeWidened(edge.operation(), edge.value()));

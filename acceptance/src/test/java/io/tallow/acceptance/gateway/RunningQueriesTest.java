@@ -141,6 +141,17 @@ class RunningQueriesTest {
         () -> Files.readString(log).contains("statement=\"SELECT count(*)\\nFROM south.t"));
   }
 
+  @Test
+  void aTenantHasItsOwnTimeOutWhicheverDatabaseItNames() throws IOException {
+    cluster.root().execute(null, "CREATE DATABASE hasty WITH (statement_timeout = '1 ms')");
+    TallowClient hasty = cluster.client(cluster.createToken("hasty", "hasty", "read"));
+    String query = "SELECT sum(n % 7) FROM generate_series(1, 20000000) n";
+
+    assertThat(reader.replyTo("hasty", query).text())
+        .isEqualTo(reader.replyTo("missing", query).orThrow().text());
+    assertThat(hasty.replyTo("missing", query).error()).contains("statement timeout of 1 ms");
+  }
+
   private static Future<Reply> startSlowQuery(TallowClient client) throws IOException {
     Future<Reply> query = Parallel.start(() -> client.sql("north", SLOW));
     awaitSlowQuery();

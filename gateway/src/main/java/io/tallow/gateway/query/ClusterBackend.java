@@ -92,8 +92,10 @@ final class ClusterBackend implements Backend {
 
   @Override
   public void begin(@Nullable String database, String text, Duration timeout) {
-    statement = new RunningStatement(shared, new Origin(principal, database, text), timeout);
-    Database own = database == null ? null : database(database);
+    var origin = new Origin(principal, database, text);
+    statement = new RunningStatement(shared, origin, timeout);
+    // Not the name that a tenant sent, since the limit would tell it of another's database.
+    Database own = origin.database() == null ? null : database(origin.database());
     if (own != null) {
       statement.limitTo(own);
     }

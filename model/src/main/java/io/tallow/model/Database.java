@@ -2,11 +2,26 @@ package io.tallow.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallow.model.version.Since;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** A tenant. */
-public record Database(long id, String name, Options options) {
+/**
+ * A tenant.
+ *
+ * @param isBeingRestored whether its tables are yet to appear
+ */
+public record Database(long id, String name, Options options, @Since(7) boolean isBeingRestored) {
+  public Database(long id, String name, Options options) {
+    this(id, name, options, false);
+  }
+
+  /** A client that is told that its table does not exist would throw its rows away. */
+  public TallowException notYetRestored() {
+    return new TallowException(
+        ErrorCode.UNAVAILABLE, "database \"" + name + "\" is being restored; try again later");
+  }
+
   /**
    * A tenant's settings. A quota of 0 means no limit.
    *

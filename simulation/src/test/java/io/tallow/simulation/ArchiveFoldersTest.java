@@ -78,6 +78,39 @@ final class ArchiveFoldersTest extends SqlStage {
     assertThat(restoreOfAll(site, own).databases()).contains(DATABASE);
   }
 
+  @Test
+  void aDatabaseThatIsBeingRestoredGivesWritersA503AndIsInNoBackup() {
+    run(tableWithTtl("none"), days(1, 10), "ALTER DATABASE south SET (auto_create = false)");
+    var archive = StageArchive.start(stage, root.resolve("archive"));
+    var release = stage.cluster.holdStorageRequests(ArchiveRequest.RecoverRegion.class::isInstance);
+    stage.await(
+        stage.start(
+            new Operation.Restore(
+                "copy", "" + archive.folder(), Ttl.NONE, 0, DATABASE, null, false)));
+    stage.until("its copies", () -> stage.isAt("restore", "copy"));
+
+    assertThat(stage.await(client.write("copy", "t,k=b n=1i")).status()).isEqualTo(503);
+    assertThat(stage.await(client.sql("copy", days(11, 11))).status()).isEqualTo(503);
+    String all = root.resolve("all").toString();
+    assertThat(stage.run(new Operation.Backup(null, all)).failure()).isNull();
+    assertThat(
+            stage
+                .await(stage.ask(new AdminRequest.ListBackups(all)))
+                .backups()
+                .getFirst()
+                .databases())
+        .contains(DATABASE)
+        .doesNotContain("copy");
+    assertThat(
+            stage.run(new Operation.Backup("copy", "" + root.resolve("one"))).failure().message())
+        .contains("being restored");
+
+    release.complete(null);
+    stage.until("the restore", () -> stage.running("restore") == null);
+    assertThat(stage.await(client.write("copy", "t,k=b n=1i")).succeeded()).isTrue();
+    assertThat(count("copy.t")).isEqualTo(11);
+  }
+
   private static Operation.RestoreAll restoreOfAll(Stage site, StageArchive archive) {
     String folder = archive.folder().toString();
     Archived.Found found =

@@ -181,6 +181,7 @@ final class ArchiveMishapsTest extends SqlStage {
     ArchiveState.Head head = stage.state().archive().head();
     assertThat(head.lastGap()).isNull();
     assertThat(head.chain()).doesNotStartWith("1-");
+    assertThat(archive.histories().getFirst().stretches()).hasSize(1);
     assertThat(countAt(null)).isEqualTo(10);
     assertThat(count("copy1.assets")).isEqualTo(1000);
   }
@@ -197,7 +198,7 @@ final class ArchiveMishapsTest extends SqlStage {
 
   @Test
   void backupsAreRefusedUntilTheCatalogHasPassedAStrayStamp() {
-    long stray = hearStrayStamp(3);
+    long stray = hearStrayStamp(1);
     run("INSERT INTO t VALUES ('2027-01-01', 'b', 1)");
     int tries = 0;
     while (stage.run(new Operation.Backup(DATABASE, "" + root.resolve("backup" + tries))).failure()

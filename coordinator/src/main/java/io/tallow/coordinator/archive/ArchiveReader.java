@@ -129,7 +129,8 @@ final class ArchiveReader {
               point.cut(),
               TimeUnit.MILLISECONDS.toNanos(millis),
               time == null ? ClusterTime.UNKNOWN.nanos() : time.nanos(),
-              Restore.wholeDatabases(committed.cluster().catalog(), committed.ledger()));
+              Restore.wholeDatabases(
+                  committed.cluster().catalog(), committed.ledger().unfinished()));
       return new ArchivedTables(
           checkpoint, clusterId, point.history(), new InHistory(history.files(), holdings));
     }

@@ -200,12 +200,16 @@ public sealed interface Backup extends Task {
     }
 
     List<Database> databases(Context context) {
+      List<Database> whole = Restore.wholeDatabases(context.catalog(), context.unfinished());
       if (isWholeCluster()) {
-        return List.copyOf(context.catalog().databases());
+        return whole;
       }
       Database database = context.catalog().findDatabase(databaseId);
       if (database == null) {
         throw new TallowException(ErrorCode.UNKNOWN_DATABASE, "the database was dropped");
+      } else if (!whole.contains(database)) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE, "the database is being restored; back it up afterwards");
       }
       return List.of(database);
     }

@@ -31,6 +31,7 @@ import io.tallow.wire.Token;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -86,9 +87,9 @@ public sealed interface Restore extends Task {
   }
 
   /** Leaves out those that a restore has yet to fill or to remove. */
-  static List<Database> wholeDatabases(Catalog catalog, Ledger<Task> ledger) {
+  static List<Database> wholeDatabases(Catalog catalog, Collection<Procedure<Task>> procedures) {
     Set<Long> unfinished = new HashSet<>();
-    for (Procedure<Task> procedure : ledger.unfinished()) {
+    for (Procedure<Task> procedure : procedures) {
       if (procedure.step() instanceof Filling step) {
         unfinished.addAll(step.job().databaseIds());
       } else if (procedure.step() instanceof Rollback step) {
@@ -223,7 +224,7 @@ public sealed interface Restore extends Task {
               found.point(),
               claimFor(context, attach, folder, found.point()),
               database.equals(wanted) ? found.handOver() : null);
-      List<Change> changes = new ArrayList<>(List.of(new Change.DatabaseSet(made)));
+      List<Change> changes = new ArrayList<>(List.of(unfinished(context, made.id(), made)));
       changes.addAll(
           new RestoredAlerts(context, header, attach && database.equals(wanted))
               .of(List.of(member), made.id(), made.id() + 1));
@@ -275,7 +276,7 @@ public sealed interface Restore extends Task {
             CreateDatabase.define(context, member.database().name(), member.database().options());
         long id = job.databaseId() + changes.size();
         ids.put(made.name(), id);
-        changes.add(new Change.DatabaseSet(new Database(id, made.name(), made.options())));
+        changes.add(unfinished(context, id, made));
       }
       changes.addAll(tokens);
       changes.addAll(
@@ -284,6 +285,15 @@ public sealed interface Restore extends Task {
       changes.addAll(keys(header, ids));
       return context.next(firstStep(job, request.ttl()), changes);
     }
+  }
+
+  private static Change unfinished(Context context, long id, Database database) {
+    return new Change.DatabaseSet(
+        new Database(
+            id,
+            database.name(),
+            database.options(),
+            Feature.RESTORE_MARKS.isOn(context.state().version())));
   }
 
   private static List<Change> keys(BackupIndex.Header header, Map<String, Long> databases) {
@@ -575,6 +585,10 @@ public sealed interface Restore extends Task {
             .catalog()
             .tablesOf(id)
             .forEach(table -> changes.addAll(CreateTable.show(context, table.id())));
+        Database made = context.catalog().database(id);
+        if (made.isBeingRestored()) {
+          changes.add(new Change.DatabaseSet(new Database(id, made.name(), made.options())));
+        }
       }
       return finish(changes, job.attachment());
     }

@@ -3,6 +3,7 @@ package io.tallow.gateway.ingest;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.gateway.catalog.Catalog;
+import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.RegionBatch;
@@ -102,9 +103,12 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
 
   private void plan() {
     Catalog catalog = router.mirror().current();
-    if (!confirmed && !catalog.databases().containsKey(database)) {
+    DatabaseView known = catalog.databases().get(database);
+    if (!confirmed && (known == null || known.database().isBeingRestored())) {
       confirmThenPlan(null);
       return;
+    } else if (known != null && known.database().isBeingRestored()) {
+      throw known.database().notYetRestored();
     }
     WritePlan plan = new WritePlan(catalog.database(database), nowNanos, unalterable);
     if (changed == null || !changed.plan().equals(latest)) {

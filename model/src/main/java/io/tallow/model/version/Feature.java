@@ -41,6 +41,9 @@ public enum Feature {
   /** The catalog holds alerts. */
   ALERTS(6),
 
+  /** The catalog says which databases are being restored. */
+  RESTORE_MARKS(7),
+
   /** Storage nodes read the archive's files back. */
   READ_BACK(7),
 

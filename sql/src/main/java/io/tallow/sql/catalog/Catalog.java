@@ -116,7 +116,9 @@ public final class Catalog {
   /** Why {@link #find} found nothing. */
   TallowException missing(String databaseName, Name table) {
     Database database = database(databaseName);
-
+    if (database.isBeingRestored()) {
+      return database.notYetRestored();
+    }
     boolean several = table.matches(backend.tables(database), TableSchema::name).size() > 1;
     return new TallowException(
         ErrorCode.UNKNOWN_TABLE,

@@ -199,7 +199,7 @@ final class ArchiveMishapsTest extends SqlStage {
   @Test
   void backupsAreRefusedUntilTheCatalogHasPassedAStrayStamp() {
     long stray = hearStrayStamp(1);
-    run("INSERT INTO t VALUES ('2027-01-01', 'b', 1)");
+    assertThat(stage.await(client.write(DATABASE, "t,k=b n=1i")).succeeded()).isTrue();
     int tries = 0;
     while (stage.run(new Operation.Backup(DATABASE, "" + root.resolve("backup" + tries))).failure()
         != null) {

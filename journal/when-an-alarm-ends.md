@@ -37,6 +37,7 @@ Alarms that aged out at different runs need a query each, so a run asks at most 
 - So does any alert on a table whose TTL cuts into its window, or is under an hour, and any alarm of another site.
 - While alarms are held, a run costs up to three more queries, and an alert with a long period runs each minute.
 - A gap of over a window in a collector's rows still begins `FOR` anew.
+- A key that several collectors feed, as a farm's average, is refuted by the rows of those that still report.
 - Rows that are withheld for longer than the window and the hold still resolve a true alarm. That includes a rehearsal which shares the Alertmanager of a stopped site.
 
 ## The history is an audit

@@ -126,7 +126,8 @@ public final class Gateway {
             Math.min(budget / 4, MOST_BYTES_OF_ALARMS),
             ErrorCode.LIMIT_EXCEEDED);
     alerts =
-        new Alerts(router, engine, backends, alarms, config.alertmanagers(), config.clusterId());
+        new Alerts(
+            router, engine, backends, alarms, volume, config.alertmanagers(), config.clusterId());
     new WriteEndpoints(router.loop(), writer, workers, latencies).addTo(endpoints);
     new HandshakeEndpoints(this::wantsClients).addTo(endpoints);
     new InfluxQlEndpoint(router, engine, backends).addTo(endpoints);

@@ -7,6 +7,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -46,6 +47,68 @@ class AlertLimitsTest extends AlertStage {
       pass(1);
       assertThat(numbersOfEvaluators()).allMatch(number -> number <= 2);
     }
+  }
+
+  @Test
+  void gatewaysWithoutAnAlertmanagerStandInForNoneThatHasOne() {
+    fire();
+    List<Machine> two = evaluators();
+    manager.unset.addAll(two);
+    two.forEach(gateway -> stage.killForAWhile(gateway, Duration.ofMillis(1)));
+    pass(10);
+    oil("b", 90);
+    pass(3);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a", "b");
+  }
+
+  @Test
+  void anAlertThatHasKilledTwoGatewaysIsHeldBackFromTheNext() {
+    var _ = withManyAlerts();
+    List<Machine> killed = plantKiller();
+    pass(55);
+    assertThat(killed).hasSize(2);
+    assertThat(manager.firing(FAILING, "alert")).containsOnly("killer");
+    assertThat(manager.firing(FAILING).getFirst().annotations().get("error")).contains("held back");
+  }
+
+  @Test
+  void gatewaysThatAnAlertKillsAtEachStartComeToServeTheOthers() {
+    fire();
+    List<Machine> killed = plantKiller();
+    for (int second = 0; second < 40; second++) {
+      pass(1);
+      gateways().forEach(stage.cluster::bootIfDown);
+    }
+    assertThat(killed).hasSizeBetween(2, 2 * gateways().size());
+    assertThat(manager.firing(FAILING, "alert")).containsOnly("killer");
+    oil("b", 90);
+    pass(2);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a", "b");
+    run("CREATE OR REPLACE ALERT killer EVERY '1 second' AS SELECT farm FROM t GROUP BY 1");
+    pass(3);
+    assertThat(manager.firing("killer")).hasSize(2);
+  }
+
+  /** Makes an alert whose scans kill the gateway that sends them, and gives the deaths. */
+  private List<Machine> plantKiller() {
+    run("CREATE TABLE deadly (k TEXT PRIMARY KEY) WITH (regions = 1)");
+    long table = idOf("deadly");
+    List<Machine> killed = new ArrayList<>();
+    stage.cluster.droppedGatewayCalls =
+        (gateway, request) -> {
+          boolean kills =
+              request instanceof StorageRequest.Scan scan
+                  && scan.targets().getFirst().tableId() == table;
+          if (kills) {
+            killed.add(gateway);
+            stage.world.schedule(Duration.ofMillis(20), gateway::kill);
+          }
+          return kills;
+        };
+    gateways().forEach(gateway -> stage.killForAWhile(gateway, Duration.ofMillis(1)));
+    pass(5);
+    var _ = client.sql(DATABASE, "CREATE ALERT killer EVERY '1 second' AS SELECT k FROM deadly");
+    return killed;
   }
 
   private List<Machine> withManyAlerts() {

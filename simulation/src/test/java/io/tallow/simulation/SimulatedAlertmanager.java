@@ -51,6 +51,9 @@ final class SimulatedAlertmanager {
   /** The gateways whose requests fail. */
   final Set<Machine> refused = new HashSet<>();
 
+  /** The gateways that start without an Alertmanager from now on. */
+  final Set<Machine> unset = new HashSet<>();
+
   /** The gateways whose next request times out, and arrives with {@link #deliverLateRequests}. */
   final Set<Machine> delayed = new HashSet<>();
 
@@ -82,7 +85,8 @@ final class SimulatedAlertmanager {
             new SqlEngine(SqlLimits.DEFAULT),
             TextClient.newBackends(world, router, queryMemoryBytes),
             new MemoryBudget("alarms", memoryBytes, ErrorCode.LIMIT_EXCEEDED),
-            List.of(seenFrom(gateway)),
+            gateway.volume(),
+            unset.contains(gateway) ? List.of() : List.of(seenFrom(gateway)),
             cluster);
   }
 

@@ -144,6 +144,9 @@ final class SimulatedCluster {
   /** Set it before any node has started. It changes the order of a seed's events. */
   boolean runsAlerts;
 
+  /** For gateways that start from now on: which of their calls are never answered. */
+  BiPredicate<Machine, Request<?>> droppedGatewayCalls;
+
   SimulatedCluster(World world, IdealConsensus consensus) {
     alertmanager = new SimulatedAlertmanager(world);
     this.world = world;
@@ -546,7 +549,7 @@ final class SimulatedCluster {
       }
       case GATEWAY -> {
         if (own == null) {
-          routers.put(machine, new Router(loop, network, identity, coordinators));
+          routers.put(machine, new Router(loop, watched(machine, network), identity, coordinators));
           if (runsAlerts) {
             alertmanager.serve(machine, routers.get(machine));
           }
@@ -556,6 +559,18 @@ final class SimulatedCluster {
         }
       }
     }
+  }
+
+  private Network watched(Machine gateway, Network network) {
+    BiPredicate<Machine, Request<?>> isDropped = droppedGatewayCalls;
+    return isDropped == null
+        ? network
+        : new DistortingNetwork(
+            network,
+            reply -> reply,
+            object -> object,
+            request -> isDropped.test(gateway, request),
+            CompletableFuture::new);
   }
 
   private Engine costlyEngine(Loop loop, Executor upkeep, Cores own) {

@@ -7,18 +7,33 @@ import org.jspecify.annotations.Nullable;
 
 /** What gateways ask of each other about alerts. No coordinator takes part. */
 public sealed interface AlertRequest<R> extends Request<R> {
-  /** Asked by a gateway that would run alerts in this one's place. */
+  /** Asked by a gateway that would run alerts in this one's place, or that has news of a trial. */
   @Since(6)
-  record IsEvaluating() implements AlertRequest<Evaluating> {}
+  record IsEvaluating(@Since(value = 7, hint = true) @Nullable Trial trial)
+      implements AlertRequest<Evaluating> {}
+
+  /**
+   * A gateway begins or has ended its first run of an alert.
+   *
+   * @param alert a hash of its name and its query
+   * @param deaths how many such runs the gateway has not survived
+   */
+  @Since(value = 7, hint = true)
+  record Trial(long alert, Address gateway, int deaths, boolean hasEnded) {}
 
   /**
    * The answer.
    *
    * @param isFit whether it reaches the storage nodes and an Alertmanager
    * @param catalogIndex it knows the alerts up to this index
+   * @param lacksAlertmanager whether it was started without one
    */
   @Since(6)
-  record Evaluating(String gateway, boolean isFit, long catalogIndex) {}
+  record Evaluating(
+      String gateway,
+      boolean isFit,
+      long catalogIndex,
+      @Since(value = 7, hint = true) boolean lacksAlertmanager) {}
 
   /**
    * Asked of the others in an alert's line by a gateway that is about to end alarms (S31).

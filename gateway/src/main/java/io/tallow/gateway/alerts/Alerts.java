@@ -21,6 +21,7 @@ import io.tallow.wire.AlertRequest.Objections;
 import io.tallow.wire.Metric;
 import io.tallow.wire.Request;
 import io.tallow.wire.Token;
+import io.tallow.wire.runtime.Volume;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +53,7 @@ public final class Alerts {
   private final MemoryBudget memory;
   private final Notifier notifier;
   private final Rota rota;
+  private final Trials trials;
   private final Evaluation.Counts counts = new Evaluation.Counts();
   private final Map<Name, Evaluation> evaluations = new LinkedHashMap<>();
   private final Map<Long, History> histories = new LinkedHashMap<>();
@@ -68,6 +70,7 @@ public final class Alerts {
       SqlEngine engine,
       Backends backends,
       MemoryBudget memory,
+      Volume volume,
       List<Alertmanager> alertmanagers,
       String clusterId) {
     this.router = router;
@@ -80,7 +83,8 @@ public final class Alerts {
         .execute(() ->
             alertmanagers.forEach(
                 each -> new Orphans(router.loop(), each, this::clusters, this::adopt).start()));
-    rota = new Rota(router);
+    rota = new Rota(router, notifier.hasTargets());
+    trials = new Trials(router, volume);
     seen = router.mirror().current().alerts();
     router.serveEvaluators(this::answer);
     router.mirror().onChange(this::catalogChanged);
@@ -126,9 +130,7 @@ public final class Alerts {
     active.forEach((name, candidacy) -> {
       Evaluation running = evaluations.get(name);
       if (candidacy.place() != null && rota.isOnDuty(candidacy.place())) {
-        evaluations
-            .computeIfAbsent(name, this::start)
-            .follow(candidacy.alert(), candidacy.place().others());
+        evaluations.computeIfAbsent(name, this::start).follow(candidacy.alert(), candidacy.place());
       } else if (running != null) {
         running.standDown();
       }
@@ -136,7 +138,8 @@ public final class Alerts {
   }
 
   private Evaluation start(Name name) {
-    return new Evaluation(historyOf(name.databaseId()), notifier, memory, counts, name.alert());
+    return new Evaluation(
+        historyOf(name.databaseId()), notifier, trials, memory, counts, name.alert());
   }
 
   private History historyOf(long databaseId) {
@@ -257,12 +260,17 @@ public final class Alerts {
 
   private CompletableFuture<?> answer(Request<?> request) {
     return switch ((AlertRequest<?>) request) {
-      case AlertRequest.IsEvaluating _ ->
-          completedFuture(
-              new Evaluating(
-                  router.self().name(),
-                  router.isFit() && !notifier.reachesNone(),
-                  router.mirror().current().index()));
+      case AlertRequest.IsEvaluating(AlertRequest.Trial news) -> {
+        if (news != null) {
+          trials.hear(news);
+        }
+        yield completedFuture(
+            new Evaluating(
+                router.self().name(),
+                router.isFit() && !notifier.reachesNone(),
+                router.mirror().current().index(),
+                !notifier.hasTargets()));
+      }
       case AlertRequest.MayEnd question -> completedFuture(objectTo(question));
       case AlertRequest.ListAlarms(long databaseId, long catalogIndex) -> {
         Function<Object, AlertStates> list = _ -> new AlertStates(states(databaseId).toList());

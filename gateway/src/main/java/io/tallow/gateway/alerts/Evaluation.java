@@ -1,5 +1,6 @@
 package io.tallow.gateway.alerts;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.routing.Router;
@@ -11,6 +12,7 @@ import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.AlertRequest.AlarmState;
 import io.tallow.wire.AlertRequest.AlertState;
 import io.tallow.wire.CatalogDelta.Evaluator;
+import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.time.Instant;
@@ -66,6 +68,7 @@ final class Evaluation implements History.Follower {
   private final Loop loop;
   private final History history;
   private final Notifier notifier;
+  private final Trials trials;
   private final Counts counts;
   private final String name;
   private final long phase;
@@ -77,6 +80,10 @@ final class Evaluation implements History.Follower {
   private @Nullable Alert alert;
 
   private List<Evaluator> others = List.of();
+  private List<Evaluator> behind = List.of();
+
+  /** Null until a run of this definition has been tried here, and done once that has ended. */
+  private @Nullable CompletableFuture<Done> trial;
 
   /** While it judges the alarms that a result lacks. Runs go on, so no alarm waits to be raised. */
   private @Nullable Review review;
@@ -105,11 +112,18 @@ final class Evaluation implements History.Follower {
   private long failingSince;
   private @Nullable String error;
 
-  Evaluation(History history, Notifier notifier, MemoryBudget memory, Counts counts, String name) {
+  Evaluation(
+      History history,
+      Notifier notifier,
+      Trials trials,
+      MemoryBudget memory,
+      Counts counts,
+      String name) {
     this.router = history.sql().router();
     this.loop = router.loop();
     this.history = history;
     this.notifier = notifier;
+    this.trials = trials;
     this.counts = counts;
     this.name = name;
     String database = history.sql().database().name();
@@ -129,8 +143,9 @@ final class Evaluation implements History.Follower {
   }
 
   /** Starts or goes on under this definition. Its alarms stay until a run finds otherwise. */
-  void follow(Alert next, List<Evaluator> othersInLine) {
-    others = othersInLine;
+  void follow(Alert next, Rota.Place place) {
+    others = place.others();
+    behind = place.behind();
     if (alert == null) {
       audit.reset();
       history.follow(name, this);
@@ -157,9 +172,17 @@ final class Evaluation implements History.Follower {
     turn++;
     timer.cancel();
     query.cancel(false);
+    forgetTrial();
     stopReview();
     wholeAt = null;
     stall = null;
+  }
+
+  private void forgetTrial() {
+    if (trial != null) {
+      trial.complete(Done.DONE);
+      trial = null;
+    }
   }
 
   private void stopReview() {
@@ -287,7 +310,26 @@ final class Evaluation implements History.Follower {
     nextRunAt = due;
     int own = ++turn;
     timer.cancel();
-    timer = loop.schedule(Duration.ofNanos(wait), () -> run(current, own, time, due));
+    timer = loop.schedule(Duration.ofNanos(wait), () -> begin(current, own, time, due));
+  }
+
+  private void begin(Alert current, int own, long planned, long due) {
+    if (trial != null) {
+      run(current, own, planned, due);
+      return;
+    }
+    trial = new CompletableFuture<>();
+    trials
+        .begin(phase ^ Rota.hash(name, current.rule().query()), behind, trial)
+        .whenComplete((_, ban) -> {
+          if (own == turn && ban == null) {
+            run(current, own, planned, due);
+          } else if (own == turn) {
+            forgetTrial();
+            report(TallowException.of(ban), planned);
+            schedule(current, AFTER_FAILURE.after(failures));
+          }
+        });
   }
 
   private void run(Alert current, int own, long planned, long due) {
@@ -301,6 +343,7 @@ final class Evaluation implements History.Follower {
     query.whenComplete((_, failure) -> {
       if (own == turn) {
         ended(run, failure);
+        requireNonNull(trial).complete(Done.DONE);
       }
     });
   }

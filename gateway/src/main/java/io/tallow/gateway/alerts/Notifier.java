@@ -46,6 +46,10 @@ final class Notifier {
     return notice.taken;
   }
 
+  boolean hasTargets() {
+    return !outboxes.isEmpty();
+  }
+
   void probe() {
     outboxes.forEach(Outbox::probe);
   }

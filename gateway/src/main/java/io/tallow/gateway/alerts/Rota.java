@@ -43,7 +43,11 @@ final class Rota {
    * @param others those ahead, and those behind
    * @param catalogIndex where it found the alert's present definition, and {@code foundAt} when
    */
-  record Place(List<Evaluator> ahead, List<Evaluator> others, long catalogIndex, long foundAt) {}
+  record Place(List<Evaluator> ahead, List<Evaluator> others, long catalogIndex, long foundAt) {
+    List<Evaluator> behind() {
+      return others.subList(ahead.size(), others.size());
+    }
+  }
 
   /** One that has not answered yet is trusted, as if it had just done so. */
   private final class Peer {
@@ -57,6 +61,7 @@ final class Rota {
   private record Line(List<Evaluator> ahead, List<Evaluator> others) {}
 
   private final Router router;
+  private final boolean hasAlertmanager;
   private final Map<Evaluator, Peer> peers = new LinkedHashMap<>();
 
   /** By the place on the ring at which they begin. */
@@ -64,7 +69,8 @@ final class Rota {
 
   private List<Evaluator> ring = List.of();
 
-  Rota(Router router) {
+  Rota(Router router, boolean hasAlertmanager) {
+    this.hasAlertmanager = hasAlertmanager;
     this.router = router;
   }
 
@@ -176,11 +182,14 @@ final class Rota {
     }
     peer.asking = true;
     router
-        .call(other.address(), new AlertRequest.IsEvaluating(), POLL_LIMIT)
+        .call(other.address(), new AlertRequest.IsEvaluating(null), POLL_LIMIT)
         .whenComplete((answer, failure) -> {
           long now = router.loop().nanoTime();
           peer.asking = false;
-          if (failure == null && answer.gateway().equals(other.name())) {
+          // One that was started without an Alertmanager stands in for none that has one.
+          if (failure == null
+              && answer.gateway().equals(other.name())
+              && !(hasAlertmanager && answer.lacksAlertmanager())) {
             peer.hasAnswered = true;
             peer.livedAt = now;
             peer.fitAt = answer.isFit() ? now : peer.fitAt;

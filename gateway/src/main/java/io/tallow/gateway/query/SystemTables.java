@@ -37,6 +37,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lays the cluster's reports out as the tables of the {@code system} schema. */
@@ -215,7 +216,8 @@ final class SystemTables {
       case "procedures" ->
           reports.procedures().thenApply(all -> tabulate(PROCEDURES, all.procedures()));
       case "locks" -> reports.procedures(0).thenApply(all -> tabulate(LOCKS, all.locks()));
-      case "archive" -> reports.archive().thenApply(rows -> tabulate(ARCHIVE, rows));
+      case "archive" ->
+          reports.archive().thenApply(rows -> tabulate(archiveFields(reports.sees(null)), rows));
       case "alerts" -> new AlarmReports(router, principal).read();
       case "changes" -> new SessionReports(router, principal).changes();
       case "session_locks" -> new SessionReports(router, principal).locks();
@@ -311,6 +313,26 @@ final class SystemTables {
     return procedure.steps().isEmpty()
         ? null
         : timeOf(procedure.steps().getFirst().startedAtMillis());
+  }
+
+  /** A hand-over stops every tenant's requests, so all see that column. */
+  private static List<Field<Reports.Archive>> archiveFields(boolean seesCluster) {
+    return Stream.concat(
+            ARCHIVE.stream()
+                .map(field ->
+                    seesCluster
+                        ? field
+                        : new Field<Reports.Archive>(field.name(), field.type(), _ -> null)),
+            Stream.of(new Field<>("hand_over", TEXT, SystemTables::handOverOf)))
+        .toList();
+  }
+
+  private static @Nullable String handOverOf(Reports.Archive archive) {
+    ArchiveState.HandOver handOver = archive.handOver();
+    if (handOver == null) {
+      return null;
+    }
+    return handOver.phase() == ArchiveState.Phase.COMPLETE ? "complete" : "under_way";
   }
 
   private static @Nullable Long timeOf(long millis) {

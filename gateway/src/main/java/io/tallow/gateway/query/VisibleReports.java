@@ -26,13 +26,14 @@ public record VisibleReports(Router router, Principal principal) {
         : completedFuture(List.of());
   }
 
-  /** Empty unless the archive runs. */
+  /** Empty unless the archive runs. A tenant hears of it only during a hand-over. */
   CompletableFuture<List<Reports.Archive>> archive() {
-    return sees(null)
-        ? router
-            .ask(new AdminRequest.ListNodes(true), Router.PATIENCE)
-            .thenApply(all -> Stream.ofNullable(all.archive()).toList())
-        : completedFuture(List.of());
+    return router
+        .ask(new AdminRequest.ListNodes(true), Router.PATIENCE)
+        .thenApply(all ->
+            Stream.ofNullable(all.archive())
+                .filter(archive -> sees(null) || archive.handOver() != null)
+                .toList());
   }
 
   public CompletableFuture<Reports.Failovers> failovers() {

@@ -18,7 +18,9 @@ export const archiveFeed = {
   panels: ["archive-lag", "archive-trouble"],
   period: 2000,
   load: (signal) => records("SELECT * FROM system.archive", signal),
-  show([archive]) {
+  show(rows) {
+    // A tenant sees only a hand-over, which the header shows.
+    const archive = rows.find(({ folder }) => folder !== null);
     const troubles = archive === undefined ? [] : troublesOf(archive);
     render(byId("archive-lag"), archive !== undefined
       && figure("Archive behind by", duration(archive.lag * 1000), archive.lag > LATE_SECONDS ? "bad" : "good"));

@@ -6,7 +6,7 @@ import { byId, card, column, element, figure, note, numberColumn, render, span, 
 import { byName, count, whole } from "./format.js";
 import { listing } from "./listing.js";
 import { onSessionEnd } from "./session.js";
-import { NODES, REGION_COUNTS, regionsIn, servingTest, showStatus } from "./status.js";
+import { HAND_OVER, hasHandedOver, NODES, REGION_COUNTS, regionsIn, servingTest, showStatus } from "./status.js";
 
 const REGIONS = "SELECT database, table_name, region_id, node, epoch, state, 1 AS regions FROM system.regions";
 /** A larger cluster is drawn from counts. A row then stands for several regions, and names no table. */
@@ -33,17 +33,18 @@ export const clusterFeed = {
   load: (signal) => Promise.all([
     records(NODES, signal),
     records(REGION_COUNTS, signal).then((counts) => (regionsIn(counts) > MOST_LISTED ? counts : records(REGIONS, signal))),
+    records(HAND_OVER, signal),
   ]),
-  show([nodes, reported]) {
+  show([nodes, reported, archives]) {
     const serves = servingTest(nodes);
     const regions = reported.map((region) =>
       (region.state === "open" && !serves(region) ? { ...region, state: "unavailable" } : region));
     noteEpochs(regions);
     const unserved = regions.filter((region) => !serves(region));
     const doubted = nodes.filter((node) => node.doubt !== null);
-    showStatus(nodes, regionsIn(regions), regionsIn(unserved));
+    showStatus(nodes, regionsIn(regions), regionsIn(unserved), archives);
     render(byId("summary"),
-      share("Regions serving", regionsIn(regions) - regionsIn(unserved), regionsIn(regions)),
+      share("Regions serving", hasHandedOver() ? 0 : regionsIn(regions) - regionsIn(unserved), regionsIn(regions)),
       nodes.length > 0 && nodesUp(nodes));
     render(byId("attention"), doubted.length > 0 && doubtCard(doubted), unserved.length > 0 && unservedCard(unserved));
     // The two lists are of two moments, so a region may name a node that is not listed.

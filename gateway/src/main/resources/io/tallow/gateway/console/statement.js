@@ -1,6 +1,7 @@
 // Sends a user's statement, and finds out what became of it.
 
 import { pause, send } from "./api.js";
+import { hasHandedOver } from "./status.js";
 
 /** A browser cannot hold much more. */
 const MOST_CHARACTERS = 16 << 20;
@@ -15,7 +16,7 @@ const parse = (json) => JSON.parse(json.replace(STRING_OR_NUMBER,
 
 /** Whether the statement may have taken effect all the same. */
 export const isInconclusive = (error) =>
-  error.status === undefined || error.status >= 500 || error.code === OUTCOME_UNKNOWN;
+  !error.isRefusal && (error.status === undefined || error.status >= 500 || error.code === OUTCOME_UNKNOWN);
 
 /**
  * Gives the result. If it has only its first rows, `cutBy` says why, and `failed` whether that is an error.
@@ -25,9 +26,14 @@ export const isInconclusive = (error) =>
  * lasts, and `onRetry` hears why.
  */
 export async function execute(statement, database, signal, { onChange, onRetry }) {
+  // A change that meets the start of a hand-over may be made in part, but none that is sent after it.
+  const isTooLate = hasHandedOver();
   async function post(path, more) {
     const headers = { "Tallow-Late-Error": "inline", "Tallow-Trace": "times", ...more };
-    const reply = await send("POST", path, { parameters: { db: database }, headers, body: statement, signal });
+    const reply = await send("POST", path, { parameters: { db: database }, headers, body: statement, signal })
+      .catch((error) => {
+        throw Object.assign(error, { isRefusal: isTooLate && error.message.includes("hands over to another site") });
+      });
     return { ...await read(reply), asked: timesAsked(reply) };
   }
   try {

@@ -7,6 +7,7 @@
 | `=~ /[\s-_]/` | Matched digits and capitals | A class was written out as its members, and the last began a range | An empty class stands between the members and a hyphen |
 | `"error"::field != 'x'`, never written | No rows, for all | The cast outlived the look-up | A name that no measurement has is a missing tag, with or without `::field` |
 | `turbine = "t1"` | The rows without the tag | Both names became the empty text | A missing tag is the empty text only beside a literal or a pattern |
+| `farm::field = 'east'`, of a subquery's rows | No rows | The cast was heeded | Only a cast between numbers is |
 | `_name != 'x'` in `SELECT` | Always true | Only `SHOW` knew the name | Both use `Conditions` |
 | `ts > '...'`, where `ts` is the time | No rows | It passed for a missing tag | Refused by name, as are `_tagKey` and a selected `_name` |
 | `FROM north..m` with `rp=raw` | The default policy | A database's name dropped `rp` | `rp` holds for every measurement without a policy |

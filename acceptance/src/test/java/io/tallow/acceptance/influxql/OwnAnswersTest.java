@@ -84,6 +84,7 @@ class OwnAnswersTest {
           SELECT sum(x) FROM (SELECT max(v) AS x FROM m GROUP BY time(20s)) WHERE time >= 5s AND time < 40s | [[5,10]]
           SELECT count(x) FROM (SELECT sqrt(v - 5) AS x FROM m) | [[0,3]]
           SELECT count(v) FROM (SELECT power AS v, maker FROM turbines WHERE turbine = 't2' LIMIT 3) WHERE maker = '' | [[0,3]]
+          SELECT count(v) FROM (SELECT meter AS v, ok FROM turbines WHERE turbine = 't2' LIMIT 2) WHERE ok = true OR ok = false | [[0,1]]
           SELECT v FROM m WHERE k = 'a' OFFSET 1 | [[10,3],[30,7]]
           SELECT top(v, 3) FROM m WHERE k = 'a' LIMIT 1 | [[0,1]]
           SELECT last(v), k FROM m WHERE k = 'c' AND time >= 0 AND time < 120s GROUP BY time(60s), k | [[0,null,"c"],[60,20,"c"]]
@@ -159,6 +160,7 @@ class OwnAnswersTest {
         "--cut\r\nContent-Disposition: form-data; name=q\r\n\r\nCREATE DATABASE never",
         "--cut\r\nContent-Disposition: form-data; name=q\r\n\r\nCREATE DATABASE never\r\n--cu",
         "--cut\r\nContent-Disposition: form-data\r\n\r\nCREATE DATABASE never\r\n--cut--\r\n",
+        "--cut\r\nContent-Disposition: form-data; name=q\r\n\r\nCREATE DATABASE never\r\n--cut\r\nContent-Disposition: form-data; name=rp\r\n\r\nra",
         "q=CREATE+DATABASE+never"
       })
   void aBrokenMultipartFormRunsNothing(String body) throws IOException {

@@ -244,7 +244,12 @@ final class RandomStatements {
             inner,
             start,
             start.plusSeconds(3600L * 4 * (1 + random.nextInt(7))),
-            maybe(4, " AND v > " + random.nextInt(20)),
+            maybe(4, " AND v > " + random.nextInt(20))
+                + maybe(
+                    5,
+                    " AND "
+                        + any("absent::field", "absent::string", "v::tag", "_name")
+                        + any(" != 'x'", " = ''", " > 5")),
             hasBuckets
                 ? " GROUP BY time(4h)" + maybe(3, ", farm") + fill()
                 : maybe(2, " GROUP BY farm"),

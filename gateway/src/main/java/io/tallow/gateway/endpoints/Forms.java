@@ -16,6 +16,7 @@ import io.tallow.gateway.http.HttpRefusal;
 import io.tallow.gateway.http.HttpServer;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the parameters of a request from its URL and the form in its body, as InfluxDB does. */
 final class Forms {
+  /** It is decoded on the loop, and slowly if it is made of headers. */
+  private static final int MOST_MULTIPART_BYTES = 1 << 20;
+
   private Forms() {}
 
   /** An absent or empty parameter is null. */
@@ -41,7 +45,7 @@ final class Forms {
     String body = call.text();
     String type = call.header("Content-Type");
     if (type != null && type.toLowerCase(Locale.ROOT).startsWith("multipart/form-data")) {
-      Map<String, String> parts = partsOf(call, type);
+      Map<String, String> parts = partsOf(call, type, body);
       return name -> either(call.parameter(name), parts.get(name));
     }
     Map<String, List<String>> form = HttpServer.parametersOf(new QueryStringDecoder(body, false));
@@ -53,13 +57,21 @@ final class Forms {
     return value == null || value.isEmpty() ? null : value;
   }
 
-  private static Map<String, String> partsOf(HttpCall call, String type) {
+  private static Map<String, String> partsOf(HttpCall call, String type, String body) {
+    if (call.body().length() > MOST_MULTIPART_BYTES) {
+      throw new TallowException(
+          ErrorCode.LIMIT_EXCEEDED, "a multipart form may have 1 MiB; send a URL-encoded one");
+    }
     var content = Unpooled.wrappedBuffer(call.body().bytes(), 0, call.body().length());
     var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/", content);
     try {
       request.headers().set("Content-Type", type);
       var decoder = new HttpPostMultipartRequestDecoder(new DefaultHttpDataFactory(false), request);
       try {
+        // The decoder leaves out a part that was cut off, which may be the policy.
+        if (decoder.currentPartialHttpData() != null || !body.stripTrailing().endsWith("--")) {
+          throw new EOFException();
+        }
         Map<String, String> parts = new HashMap<>();
         for (InterfaceHttpData part : decoder.getBodyHttpDatas()) {
           parts.putIfAbsent(part.getName(), new String(((HttpData) part).get(), UTF_8));

@@ -91,7 +91,19 @@ record Sources(
       return rows.where(Constant.FALSE);
     }
     Expr condition = selection.condition();
-    return condition == null ? rows : rows.where(new Conditions(columns, null).of(condition));
+    return condition == null
+        ? rows
+        : rows.where(new Conditions(columns, null).of(typedBy(subquery, condition)));
+  }
+
+  /** In a test of a subquery's rows, InfluxDB heeds only a cast between numbers. */
+  private static Expr typedBy(Selection subquery, Expr condition) {
+    Costs.parts(1);
+    if (!(condition instanceof Expr.Ref ref)) {
+      return condition.mapOperands(operand -> typedBy(subquery, operand));
+    }
+    Type own = subquery.typeOf(ref.name());
+    return own.isNumber() && ref.type().isNumber() ? ref : new Expr.Ref(ref.name(), own);
   }
 
   private Rows rows(

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -315,11 +316,19 @@ final class BackupsUnderChangeTest {
     scene.sql("DROP TABLE t0 CASCADE");
     scene.suspend(false);
     scene.stage.until("the header", () -> scene.stage.isAt("backup", "write_schemas"));
-    scene.stage.leader().slowDisk(Duration.ofMillis(500));
-    scene.stage.world.runFor(Duration.ofSeconds(1));
+    var files = new StageArchive(scene.stage, Path.of(scene.folder));
+    List<Path> before = files.files();
+    scene.stage.until(
+        "its first table",
+        () ->
+            files.files().stream()
+                .anyMatch(file -> !before.contains(file) && file.toString().contains("/tables/")));
+    var release = new CompletableFuture<Void>();
+    scene.stage.leader().holdOutsideUntil(release);
     scene.sql("UNDROP TABLE t0");
     scene.sql("CREATE VIEW t0_view AS SELECT k, v FROM t0");
     assertThat(scene.isCopying()).isTrue();
+    release.complete(null);
     scene.finish();
     scene.assertRestoresWhole();
   }
@@ -468,7 +477,7 @@ final class BackupsUnderChangeTest {
     stage.hold("commit", false);
     stage.world.runFor(Duration.ofSeconds(1));
     var show = new AdminRequest.AwaitProcedure(stage.running("drop_table").id(), 0);
-    assertThat(stage.await(stage.ask(show)).waitingFor()).contains("a backup's copy");
+    assertThat(stage.await(stage.ask(show)).waitingFor()).contains("the catalog is current");
     assertThat(stage.now(region).lease()).isEqualTo(region.lease());
     stage.cluster.machines(Role.COORDINATOR).forEach(Machine::pause);
     owner.resume();

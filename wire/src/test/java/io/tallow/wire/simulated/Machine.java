@@ -171,7 +171,7 @@ public final class Machine {
     outside = mounts;
   }
 
-  /** Such work hangs until then. */
+  /** Such work hangs until then, also if it has already begun. */
   public void holdOutsideUntil(CompletableFuture<?> release) {
     outsideAnswers = release;
   }

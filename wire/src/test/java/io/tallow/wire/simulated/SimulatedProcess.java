@@ -247,8 +247,10 @@ final class SimulatedProcess implements Loop, Network {
   @Override
   @SuppressWarnings("unchecked") // The mounts pass the result on.
   public <T> CompletableFuture<T> offloadAt(String place, Callable<T> work) {
-    return machine.outsideAnswers.thenCompose(
-        _ -> offload(() -> (T) machine.outside.apply(work).call()));
+    return machine
+        .outsideAnswers
+        .thenCompose(_ -> offload(() -> (T) machine.outside.apply(work).call()))
+        .thenCompose(result -> machine.outsideAnswers.thenApply(_ -> result));
   }
 
   private void within(long nanos, Threads threads, Runnable task) {

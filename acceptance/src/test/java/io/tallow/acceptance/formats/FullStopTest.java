@@ -53,7 +53,7 @@ class FullStopTest {
     try (var files = Files.walk(folder.resolve("nodes"))) {
       assertThat(files)
           .as("notes that would skip the next check")
-          .noneMatch(file -> file.endsWith("joined-6"));
+          .noneMatch(file -> file.endsWith("joined-7"));
     }
 
     try (var cluster = LocalCluster.start(StoredCluster.SHAPE, folder, port)) {

@@ -120,7 +120,7 @@ class LateNodesTest {
   void aFolderThatHasJoinedBeforeStaysOutOfAClusterThatWentBack() throws IOException {
     upgrade();
     Process gateway = startGateway(Programs.tallow(List.of()));
-    Pause.until("it has joined", LIMIT, () -> Files.exists(folder.resolve("late/joined-6")));
+    Pause.until("it has joined", LIMIT, () -> Files.exists(folder.resolve("late/joined-7")));
     gateway.destroyForcibly().onExit().join();
     cluster.down();
     runOlder("up");
@@ -135,7 +135,7 @@ class LateNodesTest {
     cluster.down();
     cluster.up();
     for (var node : cluster.file().nodes()) {
-      Path note = folder.resolve("nodes/" + node.name() + "/joined-6");
+      Path note = folder.resolve("nodes/" + node.name() + "/joined-7");
       Pause.until(node.name() + " has joined", LIMIT, () -> Files.exists(note));
     }
   }

@@ -23,4 +23,7 @@ It also stays closed while the guard holds its flush back. Serving is impossible
 A tester of the fix found that a failed try left its objects on the disks, so that room which was freed in steps was never enough. A try now deletes them, keeping what the committed manifest lists.
 The same tester saw a held region replayed again and again. It now asks the leader first.
 
-**Test.** `LongTailTest`, and `LessMemoryTest` in the simulator.
+Another tester found that a backup of such a tail still killed the heirs: `CheckpointedRegion` replays it too, and kept every new object in memory. It now hands them to the backup's folder, or in a
+restore to the disk nodes, as they are made. A restore's questions about expired rows have no place to put them, and forget those past a node's whole share for rows. If a search then needs one, the restore fails and says why.
+
+**Test.** `LongTailTest`, and `LessMemoryTest` and `LongTailCopiesTest` in the simulator.

@@ -6,10 +6,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.tallow.disk.SharedLog;
 import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.disk.backup.Parcel;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
+import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.storage.region.CheckpointedRegion;
 import io.tallow.storage.region.CheckpointedRegion.Flushed;
+import io.tallow.storage.region.CheckpointedRegion.Outlet;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.ArchiveRequest.FindOldestArchived;
 import io.tallow.wire.ArchiveRequest.RecoverRegion;
@@ -62,7 +65,9 @@ final class ArchiveImports {
         new Recovery(request.regionId(), request.placement()),
         () ->
             source
-                .rebuild(flushed -> storeMade(request, flushed))
+                .rebuild(
+                    Outlet.storing(services, (name, bytes) -> put(request, name, bytes)),
+                    flushed -> storeMade(request, flushed))
                 .thenCompose(contents -> copyOlder(request, source, contents)));
   }
 
@@ -76,8 +81,7 @@ final class ArchiveImports {
     var older =
         new RegionRequest.Exported(
             flushed.contents().manifest(),
-            flushed.contents().objects().stream()
-                .filter(name -> !flushed.made().containsKey(name))
+            flushed.older().stream()
                 .filter(name -> !request.attaches() || name.equals(flushed.contents().manifest()))
                 .toList());
     return stored.thenApply(_ -> older);
@@ -168,12 +172,13 @@ final class ArchiveImports {
     }
 
     /** The new objects take memory until {@code use} has ended. */
-    <R> CompletableFuture<R> rebuild(Function<Flushed, CompletableFuture<R>> use) {
+    <R> CompletableFuture<R> rebuild(Outlet outlet, Function<Flushed, CompletableFuture<R>> use) {
       return turns.inTurn(
           folder.files().path(),
           () ->
               readListing()
-                  .thenCompose(_ -> CheckpointedRegion.rebuild(services, region.checkpoint(), this))
+                  .thenCompose(
+                      _ -> CheckpointedRegion.rebuild(services, region.checkpoint(), this, outlet))
                   .thenCompose(use)
                   .exceptionallyComposeAsync(this::explain, services.loop()));
     }
@@ -191,26 +196,36 @@ final class ArchiveImports {
     }
 
     CompletableFuture<Long> oldestTime() {
-      return rebuild(flushed -> {
-        ObjectName manifest = flushed.contents().manifest();
-        return manifest == null
-            ? completedFuture(Long.MAX_VALUE)
-            : whole(flushed, manifest)
-                .thenApply(bytes -> services.engine().oldestTime(manifest, bytes));
-      });
+      return rebuild(
+          Outlet.forgetting(services),
+          flushed -> {
+            ObjectName manifest = flushed.contents().manifest();
+            return manifest == null
+                ? completedFuture(Long.MAX_VALUE)
+                : whole(flushed, manifest)
+                    .thenApply(bytes -> services.engine().oldestTime(manifest, bytes));
+          });
     }
 
     CompletableFuture<Boolean> hasAny(ScanPlan plan) {
-      return rebuild(flushed -> {
-        ObjectName manifest = flushed.contents().manifest();
-        return manifest == null
-            ? completedFuture(false)
-            : new BackedUpRows(services, name -> whole(flushed, name))
-                .hasAny(region.checkpoint().range(), manifest, plan);
-      });
+      return rebuild(
+          Outlet.forgetting(services),
+          flushed -> {
+            ObjectName manifest = flushed.contents().manifest();
+            return manifest == null
+                ? completedFuture(false)
+                : new BackedUpRows(services, name -> whole(flushed, name))
+                    .hasAny(region.checkpoint().range(), manifest, plan);
+          });
     }
 
     private CompletableFuture<byte[]> whole(Flushed flushed, ObjectName name) {
+      if (flushed.handedOn().containsKey(name)) {
+        throw new TallowException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the archived log of region %d is too long to be searched for expired rows in a storage node's memory; give the storage nodes more"
+                .formatted(region.checkpoint().regionId()));
+      }
       byte[] made = flushed.made().get(name);
       return made != null ? completedFuture(made) : object(name, 0, -1);
     }

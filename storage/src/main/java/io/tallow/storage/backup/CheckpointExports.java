@@ -12,9 +12,9 @@ import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionRequest.Largest;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A storage node's part in the backup of a checkpoint. */
@@ -47,35 +47,39 @@ final class CheckpointExports {
             turns.inTurn(
                 request.folder(),
                 () ->
-                    CheckpointedRegion.rebuild(services, request.region())
+                    CheckpointedRegion.rebuild(
+                            services,
+                            request.region(),
+                            CheckpointedRegion.Outlet.storing(
+                                services, (name, bytes) -> write(request, name, bytes)))
                         .thenCompose(flushed -> store(request, flushed))));
   }
 
   private CompletableFuture<RegionRequest.Rebuilt> store(
       RegionRequest.Rebuild request, CheckpointedRegion.Flushed flushed) {
-    var folder = new BackupFolder(services.loop(), request.folder());
-    CompletableFuture<Done> stored =
-        flushed.made().isEmpty()
-            ? completedFuture(Done.DONE)
-            : checkClaim(folder, request.backupId());
+    CompletableFuture<Done> stored = completedFuture(Done.DONE);
     for (var object : flushed.made().entrySet()) {
-      String file = BackupFolder.objectFile(request.filedUnder(), object.getKey());
-      stored =
-          stored.thenCompose(_ ->
-              memory.toFolder(
-                  folder.path(),
-                  () -> completedFuture(object.getValue()),
-                  parcel -> folder.write(file, parcel)));
+      stored = stored.thenCompose(_ -> write(request, object.getKey(), object.getValue()));
     }
-    List<ObjectName> older =
-        flushed.contents().objects().stream()
-            .filter(name -> !flushed.made().containsKey(name))
-            .toList();
     var largest =
         new Largest(
-            flushed.made().values().stream().mapToInt(bytes -> bytes.length).max().orElse(0));
-    return stored.thenApply(
-        _ -> new RegionRequest.Rebuilt(flushed.contents(), older, largest, flushed.wereRemote()));
+            Stream.concat(
+                    flushed.made().values().stream().map(bytes -> bytes.length),
+                    flushed.handedOn().values().stream())
+                .reduce(0, Math::max));
+    return stored.thenApply(_ ->
+        new RegionRequest.Rebuilt(
+            flushed.contents(), flushed.older(), largest, flushed.wereRemote()));
+  }
+
+  private CompletableFuture<Done> write(
+      RegionRequest.Rebuild request, ObjectName name, byte[] bytes) {
+    var folder = new BackupFolder(services.loop(), request.folder());
+    String file = BackupFolder.objectFile(request.filedUnder(), name);
+    return checkClaim(folder, request.backupId())
+        .thenCompose(_ ->
+            memory.toFolder(
+                folder.path(), () -> completedFuture(bytes), parcel -> folder.write(file, parcel)));
   }
 
   CompletableFuture<Largest> export(RegionRequest.ExportObjects request) {

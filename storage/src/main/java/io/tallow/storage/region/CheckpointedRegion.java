@@ -1,5 +1,6 @@
 package io.tallow.storage.region;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.disk.SharedLog;
@@ -20,13 +21,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds a region as a checkpoint has it (S26), and flushes it into memory. Any storage node can
- * do that, since it only reads the disk nodes or an archive. The region's owner takes no part.
+ * Rebuilds a region as a checkpoint has it (S26), and flushes it into new objects. Any storage node
+ * can do that, since it only reads the disk nodes or an archive. The region's owner takes no part.
  */
 public final class CheckpointedRegion implements RegionObjects {
   private static final int PAGE_BYTES = 1 << 20;
@@ -35,6 +38,8 @@ public final class CheckpointedRegion implements RegionObjects {
    * However short memory is, a flush of less than this share of it would only make tiny objects.
    */
   private static final int LEAST_SHARE = 128;
+
+  private static final int HELD_SHARE = 32;
 
   /**
    * No owner counts this far, so the new objects take no name that a backup holds or will hold.
@@ -45,11 +50,41 @@ public final class CheckpointedRegion implements RegionObjects {
   /**
    * A manifest with all of the region's rows.
    *
-   * @param made those of its objects that are new
+   * @param made those of its objects that are new, and still in memory
+   * @param handedOn the sizes of the other new ones
    * @param wereRemote those that the checkpoint's manifest gave as remote
    */
   public record Flushed(
-      RegionRequest.Exported contents, Map<ObjectName, byte[]> made, Archived.Remote wereRemote) {}
+      RegionRequest.Exported contents,
+      Map<ObjectName, byte[]> made,
+      Map<ObjectName, Integer> handedOn,
+      Archived.Remote wereRemote) {
+    /** Those of its objects that the checkpoint had already. */
+    public List<ObjectName> older() {
+      return contents.objects().stream()
+          .filter(name -> !made.containsKey(name) && !handedOn.containsKey(name))
+          .toList();
+    }
+  }
+
+  /**
+   * Takes the new objects as they are made, once they pass a size. A larger node may have written
+   * the log, so they need not fit in this one's memory. The manifest is never handed on.
+   */
+  public record Outlet(long afterBytes, BiFunction<ObjectName, byte[], CompletableFuture<?>> take) {
+    /** Many regions are rebuilt at once, so each holds little. */
+    public static Outlet storing(
+        Services services, BiFunction<ObjectName, byte[], CompletableFuture<?>> store) {
+      return new Outlet(services.config().unflushedLimit() / HELD_SHARE, store);
+    }
+
+    /**
+     * For a question about the rows. It forgets none that a node of this size could have logged.
+     */
+    public static Outlet forgetting(Services services) {
+      return new Outlet(services.config().unflushedLimit(), (_, _) -> completedFuture(Done.DONE));
+    }
+  }
 
   /** Where a checkpoint's objects and log records are read. Its futures complete on the loop. */
   public interface Origin {
@@ -101,12 +136,16 @@ public final class CheckpointedRegion implements RegionObjects {
   private final RegionCheckpoint source;
   private final TableSchema withoutTtl;
   private final Map<ObjectName, byte[]> made = new TreeMap<>();
+  private final Map<ObjectName, Integer> handedOn = new TreeMap<>();
+  private final Outlet outlet;
   private long nextSequence;
   private @Nullable ObjectName manifest;
   private boolean isDirty;
   private volatile Archived.Remote wereRemote = Archived.Remote.NONE;
 
-  private CheckpointedRegion(Services services, RegionCheckpoint source, Origin origin) {
+  private CheckpointedRegion(
+      Services services, RegionCheckpoint source, Origin origin, Outlet outlet) {
+    this.outlet = outlet;
     this.origin = origin;
     this.services = services;
     this.source = source;
@@ -116,14 +155,18 @@ public final class CheckpointedRegion implements RegionObjects {
   }
 
   /** Completes on the loop. It fails as {@link #lost} says if the disk nodes lack something. */
-  public static CompletableFuture<Flushed> rebuild(Services services, RegionCheckpoint source) {
+  public static CompletableFuture<Flushed> rebuild(
+      Services services, RegionCheckpoint source, Outlet outlet) {
     return rebuild(
-        services, source, new OnDisks(services, source, new RemoteObjects(services.loop())));
+        services,
+        source,
+        new OnDisks(services, source, new RemoteObjects(services.loop())),
+        outlet);
   }
 
   public static CompletableFuture<Flushed> rebuild(
-      Services services, RegionCheckpoint source, Origin origin) {
-    var region = new CheckpointedRegion(services, source, origin);
+      Services services, RegionCheckpoint source, Origin origin, Outlet outlet) {
+    var region = new CheckpointedRegion(services, source, origin, outlet);
     return services
         .loop()
         .adopt(services.engine().open(source.range(), source.manifest(), region))
@@ -157,13 +200,18 @@ public final class CheckpointedRegion implements RegionObjects {
           List<ObjectName> objects = store.liveObjects().stream().distinct().toList();
           made.keySet().retainAll(objects);
           return new Flushed(
-              new RegionRequest.Exported(manifest, objects), made, wereRemote.only(objects));
+              new RegionRequest.Exported(manifest, objects),
+              made,
+              handedOn,
+              wereRemote.only(objects));
         });
   }
 
   private CompletableFuture<Done> recordRemote(RegionStore store) {
     List<ObjectName> older =
-        store.newestObjectsFirst().stream().filter(name -> !made.containsKey(name)).toList();
+        store.newestObjectsFirst().stream()
+            .filter(name -> !made.containsKey(name) && !handedOn.containsKey(name))
+            .toList();
     byte[] section = origin.leftRemote(older).toSection();
     if (Arrays.equals(section, store.section(Section.REMOTE))) {
       return completedFuture(Done.DONE);
@@ -190,11 +238,22 @@ public final class CheckpointedRegion implements RegionObjects {
     return origin
         .records(log, span)
         .thenCompose(page ->
-            apply(
+            applyInSteps(
                     store,
                     page.payloads().stream().filter(payload -> belongs(span, payload)).toList())
-                .thenCompose(done -> crowdsOutWrites(store) ? flush(store) : completedFuture(done))
                 .thenCompose(_ -> replay(store, log, page.rest())));
+  }
+
+  /** A compressed page may hold far more than there is room for. */
+  private CompletableFuture<Done> applyInSteps(RegionStore store, List<byte[]> payloads) {
+    int count = 0;
+    for (long bytes = 0; count < payloads.size() && bytes < PAGE_BYTES; count++) {
+      bytes += Change.plainBytes(payloads.get(count));
+    }
+    List<byte[]> rest = payloads.subList(count, payloads.size());
+    return apply(store, payloads.subList(0, count))
+        .thenCompose(done -> crowdsOutWrites(store) ? flush(store) : completedFuture(done))
+        .thenCompose(done -> rest.isEmpty() ? completedFuture(done) : applyInSteps(store, rest));
   }
 
   /** An earlier owner's log had ended before the checkpoint, whatever its stamps say. */
@@ -244,7 +303,27 @@ public final class CheckpointedRegion implements RegionObjects {
     RegionStore.Rewrite flush =
         isDirty ? store.flush(withoutTtl, source.nowNanos(), RegionStore.StoredTotals.NONE) : null;
     isDirty = false;
-    return run(flush);
+    return run(flush).thenCompose(_ -> handOnIfLarge(store));
+  }
+
+  private CompletableFuture<Done> handOnIfLarge(RegionStore store) {
+    made.keySet().retainAll(Set.copyOf(store.liveObjects()));
+    CompletableFuture<Done> taken = completedFuture(Done.DONE);
+    if (made.values().stream().mapToLong(bytes -> bytes.length).sum() <= outlet.afterBytes) {
+      return taken;
+    }
+    for (ObjectName name : List.copyOf(made.keySet())) {
+      if (!name.equals(manifest)) {
+        taken =
+            taken
+                .thenCompose(_ -> outlet.take.apply(name, requireNonNull(made.get(name))))
+                .thenApply(_ -> {
+                  handedOn.put(name, requireNonNull(made.remove(name)).length);
+                  return Done.DONE;
+                });
+      }
+    }
+    return taken;
   }
 
   private CompletableFuture<Done> run(RegionStore.@Nullable Rewrite rewrite) {

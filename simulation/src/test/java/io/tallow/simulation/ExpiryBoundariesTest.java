@@ -187,7 +187,11 @@ final class ExpiryBoundariesTest extends SqlStage {
     run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"), SHORTEN);
     awaitUpkeep();
     setBack(Role.GATEWAY, Duration.ofDays(10));
-    assertThat(errorOf(days(25, 25))).contains("stored nothing");
+    // By that gateway's own clock the row is within the TTL. Its now() goes by the cluster's time.
+    Instant time =
+        Instant.EPOCH.plusNanos(stage.world.wallNanos()).minus(Duration.ofHours(35 * 24 - 1));
+    assertThat(errorOf("INSERT INTO t VALUES ('" + time + "', 'a', 25)"))
+        .contains("stored nothing");
   }
 
   @Test

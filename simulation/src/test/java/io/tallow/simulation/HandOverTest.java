@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,34 @@ final class HandOverTest extends SqlStage {
     assertThat(stage.run(new Operation.HandOver()).failure()).isNull();
     assertThat(stage.run(new Operation.CancelHandOver(first)).failure()).isNotNull();
     assertRefusals();
+  }
+
+  /** The refusal was its client's answer, so no copy of that try may land afterwards (S9). */
+  @Test
+  void aRefusedTryThatArrivesAgainAfterTheCancellationIsNotStored() {
+    begin();
+    assertThat(stage.run(new Operation.HandOver()).failure()).isNull();
+    List<StorageRequest.Write> tries = new ArrayList<>();
+    stage.cluster.rewriteStorageRequests(request -> {
+      if (request instanceof StorageRequest.Write was && !was.batches().isEmpty()) {
+        // A slow link allows it that long on its way.
+        tries.add(
+            new StorageRequest.Write(was.batches(), was.caller(), was.notAfter(), null, null));
+      }
+      return request;
+    });
+    assertThat(stage.await(client.write(DATABASE, "t,k=late n=1i")).error()).contains(REFUSAL);
+    StorageRequest.Write refused = tries.getFirst();
+    assertThat(stage.run(new Operation.CancelHandOver(number())).failure()).isNull();
+    stage.world.runFor(Duration.ofMillis(300));
+    assertThat(stage.world.nanoTime()).isLessThan(refused.notAfter());
+
+    var region = stage.state().regions().get(refused.batches().getFirst().target().regionId());
+    var network = stage.world.machine("link").boot().network();
+    stage.await(network.call(stage.owner(region).address(), refused, Duration.ofSeconds(1)));
+
+    assertThat(count("t WHERE k = 'late'")).isZero();
+    assertThat(stage.await(client.write(DATABASE, "t,k=next n=1i")).error()).isEmpty();
   }
 
   private void assertRefusals() {

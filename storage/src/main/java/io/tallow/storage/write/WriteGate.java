@@ -5,6 +5,7 @@ import io.tallow.storage.region.Regions;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.StorageRequest;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether a lease refuses all writes, and then queries, because its cluster hands over to another
@@ -15,6 +16,7 @@ public final class WriteGate {
   private long index;
   private boolean refuses;
   private boolean refusesQueries;
+  private long latestRefused = Long.MIN_VALUE;
 
   public WriteGate(CoordinatorRequest.Lease lease, Regions regions) {
     this.regions = regions;
@@ -25,6 +27,18 @@ public final class WriteGate {
 
   boolean refuses() {
     return refuses;
+  }
+
+  /** A refusal is the client's answer, so no copy of that try may pass once the gate opens (S9). */
+  void noteRefusal(@Nullable Long notAfter) {
+    if (notAfter != null) {
+      latestRefused = Math.max(latestRefused, notAfter);
+    }
+  }
+
+  /** A new try that this stops comes again with a later deadline. */
+  boolean mayHaveRefused(@Nullable Long notAfter) {
+    return notAfter != null && notAfter <= latestRefused;
   }
 
   public boolean refusesQueries() {

@@ -203,7 +203,12 @@ public final class Writes {
         return;
       }
       if (gate.refuses()) {
+        gate.noteRefusal(request.notAfter());
         fail(ArchiveState.handedOver());
+        return;
+      }
+      if (gate.mayHaveRefused(request.notAfter())) {
+        refuse(Outcome.NOT_SERVING);
         return;
       }
       if (startsToAwaitPauses() || startsToCheckRows()) {

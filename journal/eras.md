@@ -46,6 +46,6 @@ Disk nodes that the older folder lacks, and that never call, cannot be known of.
 | Refuse only tables without any file | Built. It refused empty tables, and one whose first rows were still in the log. Five existing simulated cases failed. |
 | Every region writes a manifest before its log is trimmed | Exact, but each empty region would cost a flush and an object. |
 | Record deleted folders | They grow without bound, and a table that was never flushed had none. |
-| **Each disk node stores the regions of its last duties** | Chosen. It is one small file, written at most every 20 s. |
+| **Each disk node stores the regions of its last duties** | Chosen. It is one small file. |
 
-A roster can be 20 s old. So a table that was never flushed, and was purged in the last 20 s of the lost history, can still read as empty. Disks of earlier releases have no roster, and then a table without files is refused.
+Duties for regions come every 20 s, but a log can be trimmed within 2 s. So the duties for logs say when a region has left, and the node then renews its roster at once. Disks of earlier releases have no roster, and then a table without files is refused.

@@ -118,6 +118,6 @@ final class ModelCoordinator implements Network.Handler {
       }
     });
     return new DiskDuties(
-        draining.contains(request.disk()), logDuties, regionDuties, stampGiven, null, 0, 0);
+        draining.contains(request.disk()), logDuties, regionDuties, stampGiven, null, 0, 0, 0);
   }
 }

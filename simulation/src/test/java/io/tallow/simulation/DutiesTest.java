@@ -35,7 +35,8 @@ final class DutiesTest {
         .thenApply(reply -> {
           replies.add(reply);
           return leaderIsOld
-              ? new DiskDuties(false, reply.logs(), reply.regions(), null, reply.unchanged(), 0, 0)
+              ? new DiskDuties(
+                  false, reply.logs(), reply.regions(), null, reply.unchanged(), 0, 0, 0)
               : reply;
         });
   }

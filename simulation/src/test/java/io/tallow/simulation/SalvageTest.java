@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.DiskRequest.TakeStock;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -141,7 +143,32 @@ final class SalvageTest {
     stage.world.runFor(Duration.ofSeconds(15));
 
     assertThat(errorOf("SELECT count(*) FROM purged")).contains("could not prove");
+    assertThat(sql("SELECT count(*) FROM young")).isEqualTo("[[0]]");
     assertThat(sql("SELECT v FROM t")).isEqualTo("[[1]]");
+  }
+
+  /** Its log may be trimmed long before the disk nodes next compare their objects. */
+  @Test
+  void aPurgedTableLeavesTheRostersWithTheNextDutiesForLogs() {
+    Machine disk = stage.world.machine("disk-1");
+    var asker = stage.world.machine("asker").boot().network();
+    Supplier<List<Long>> roster =
+        () ->
+            stage
+                .await(asker.call(disk.address(), new TakeStock(null), Duration.ofSeconds(1)))
+                .roster()
+                .regionIds();
+    List<Long> before = roster.get();
+    sql("CREATE TABLE purged (k TEXT PRIMARY KEY, v BIGINT) WITH (regions = 8)");
+    for (int tries = 0; roster.get().equals(before); tries++) {
+      assertThat(tries).isLessThan(100);
+      stage.world.runFor(Duration.ofMillis(100));
+    }
+
+    sql("DROP TABLE purged PURGE");
+    stage.world.runFor(Duration.ofSeconds(3));
+
+    assertThat(roster.get()).isEqualTo(before);
   }
 
   @ParameterizedTest

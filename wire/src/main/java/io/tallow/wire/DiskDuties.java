@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param latestMiss rises when the node has missed an object or log entries, and must look for them
  * @param edition stands for the logs with their segments, or for the placements that name the node.
  *     If the node has named the same, the segments are left out. It is 0 from a leader of 0.5.1.
+ * @param removals with the logs, a count that rises when a region leaves the node
  */
 public record DiskDuties(
     boolean draining,
@@ -21,19 +22,21 @@ public record DiskDuties(
     @Since(value = 4, hint = true) @Nullable CatalogStamp stamp,
     @Since(value = 5, hint = true) @Nullable List<Long> unchanged,
     @Since(value = 5, hint = true) long latestMiss,
-    @Since(value = 6, hint = true) long edition)
+    @Since(value = 6, hint = true) long edition,
+    @Since(value = 7, hint = true) long removals)
     implements SharedReply {
   public DiskDuties(boolean draining, List<LogDuty> logs, List<RegionDuty> regions) {
-    this(draining, logs, regions, null, null, 0, 0);
+    this(draining, logs, regions, null, null, 0, 0, 0);
   }
 
   public DiskDuties stamped(CatalogStamp with) {
-    return new DiskDuties(draining, logs, regions, with, unchanged, latestMiss, edition);
+    return new DiskDuties(draining, logs, regions, with, unchanged, latestMiss, edition, removals);
   }
 
   /** The same with nothing left out. */
   public DiskDuties with(List<LogDuty> allLogs, List<RegionDuty> allRegions) {
-    return new DiskDuties(draining, allLogs, allRegions, stamp, null, latestMiss, edition);
+    return new DiskDuties(
+        draining, allLogs, allRegions, stamp, null, latestMiss, edition, removals);
   }
 
   public boolean hasEditionOf(DiskDuties earlier) {

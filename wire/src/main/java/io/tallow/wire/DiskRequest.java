@@ -244,7 +244,10 @@ public sealed interface DiskRequest<R> extends Request<R> {
       @Since(value = 5, hint = true) @Nullable List<Withdrawal> withdrawals,
       @Since(value = 7, hint = true) @Nullable Roster roster) {}
 
-  /** The regions that were placed on a disk node once the catalog had reached an index. */
+  /**
+   * The regions, in rising order, that were placed on a disk node once the catalog had reached an
+   * index.
+   */
   @Since(value = 7, hint = true)
   record Roster(long index, List<Long> regionIds) {}
 

@@ -54,7 +54,8 @@ public final class Duties {
       if (edition == request.edition()) {
         logs.replaceAll(log -> log.with(List.of()));
       }
-      return new DiskDuties(draining, logs, List.of(), null, null, miss, edition);
+      long removals = state.regions().onDisk(request.disk()).removals();
+      return new DiskDuties(draining, logs, List.of(), null, null, miss, edition, removals);
     }
     PlacedRegions placed = state.regions().onDisk(request.disk());
     long edition =
@@ -67,7 +68,7 @@ public final class Duties {
         state.regions().findAll(news).stream()
             .map(region -> new DiskDuties.RegionDuty(region.id(), state.placement(region)))
             .toList();
-    return new DiskDuties(draining, List.of(), changed, null, unchanged, miss, edition);
+    return new DiskDuties(draining, List.of(), changed, null, unchanged, miss, edition, 0);
   }
 
   private List<LogDuty> logsOf(FetchDuties request) {

@@ -30,9 +30,9 @@ import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,7 +58,7 @@ public final class Salvage {
   private final ClusterState state;
   private final Map<String, Stock> stocks = new HashMap<>();
   private final HeldLogs logs;
-  private final Set<Long> rostered = new HashSet<>();
+  private final Map<String, Roster> rosters = new HashMap<>();
   private final List<NodeIdentity> silent = new ArrayList<>();
 
   /** By lease, the ends of the open segments that no failover could seal. */
@@ -224,18 +224,22 @@ public final class Salvage {
         && SalvagedTables.regionsReadBy(state, table).allMatch(id -> folder(id).isEmpty());
   }
 
-  /** A roster from before the region's time cannot show that it has gone. */
+  /**
+   * A roster from before the region's time cannot show that it has gone, and that of a disk node
+   * which was away may be outdated.
+   */
   private boolean isOnARoster(Region region) {
-    List<Roster> rosters =
-        region.contents().disks().stream()
-            .map(stocks::get)
-            .filter(Objects::nonNull)
-            .map(Stock::roster)
-            .filter(Objects::nonNull)
-            .toList();
-    return rostered.contains(region.id())
-        || (!rosters.isEmpty()
-            && rosters.stream().allMatch(roster -> roster.index() < region.tenure().changedAt()));
+    List<String> placed = region.contents().disks();
+    int votes = 0;
+    for (var roster : rosters.entrySet()) {
+      boolean isListed = Collections.binarySearch(roster.getValue().regionIds(), region.id()) >= 0;
+      if (placed.contains(roster.getKey())) {
+        votes += isListed || roster.getValue().index() < region.tenure().changedAt() ? 1 : -1;
+      } else if (isListed) {
+        return true;
+      }
+    }
+    return votes >= 0 && placed.stream().anyMatch(rosters::containsKey);
   }
 
   private boolean isUnclaimed(HeldFolder folder) {
@@ -295,7 +299,7 @@ public final class Salvage {
         .thenAccept(stock -> {
           stocks.put(disk.name(), stock);
           if (stock.roster() != null) {
-            rostered.addAll(stock.roster().regionIds());
+            rosters.put(disk.name(), stock.roster());
           }
           stock.folders().forEach(listing -> folder(listing.regionId()).add(listing, address));
         })

@@ -138,13 +138,18 @@ final class Eras {
       }
       return true;
     }
-    if (answers.values().stream().noneMatch(Eras::offers)) {
-      return joinIfAbandoned(answers.values()) || offeredIndex == null || beginIfBest(answers);
+    if (answers.values().stream().noneMatch(Eras::offers) && joinIfAbandoned(answers.values())) {
+      return true;
     }
-    if (offeredIndex == null) {
+    if (files.isAccepting()) {
+      return beginIfBest(answers);
+    }
+    // An empty member takes part for as long as a peer may be offering a log.
+    if (answers.values().stream().anyMatch(Eras::offersEntries)) {
       offerLog();
+      return false;
     }
-    return beginIfBest(answers);
+    return offeredIndex == null || answers.size() == config.others().size();
   }
 
   private boolean beginIfBest(Map<String, EraStanding> answers) throws IOException {
@@ -199,6 +204,10 @@ final class Eras {
 
   private static boolean offers(@Nullable EraStanding peer) {
     return peer != null && peer.offeredIndex() != null;
+  }
+
+  private static boolean offersEntries(EraStanding peer) {
+    return peer.offeredIndex() != null && peer.offeredIndex() >= 0;
   }
 
   private EraStanding standing() {

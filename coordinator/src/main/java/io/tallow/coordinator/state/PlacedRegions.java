@@ -12,6 +12,7 @@ public final class PlacedRegions {
   private long[] versions;
   private int size;
   private long changes;
+  private long additions;
 
   PlacedRegions(List<Region> inOrder) {
     ids = inOrder.stream().mapToLong(Region::id).toArray();
@@ -26,6 +27,11 @@ public final class PlacedRegions {
   /** Rises whenever a region comes, goes or gets another placement. */
   public long changes() {
     return changes;
+  }
+
+  /** Rises whenever a region goes or gets another placement. */
+  public long removals() {
+    return changes - additions;
   }
 
   public long id(int position) {
@@ -48,6 +54,7 @@ public final class PlacedRegions {
     }
     int at = -search(region.id()) - 1;
     shift(at, at + 1);
+    additions++;
     ids[at] = region.id();
     versions[at] = region.contents().placementVersion();
   }

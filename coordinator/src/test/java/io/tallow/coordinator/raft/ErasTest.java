@@ -135,7 +135,7 @@ class ErasTest {
     Node source = coordinators.getFirst();
     accept(List.of(source));
     source.start();
-    await(source::answersForItsEra);
+    await(source::offersItsLog);
     for (Node empty : coordinators.subList(1, 3)) {
       empty.wipe();
       empty.start();
@@ -143,6 +143,26 @@ class ErasTest {
     arbiter.start();
 
     assertThatAllGoOnFromTheOlderFolders();
+  }
+
+  @Test
+  void anEmptyMemberGoesOnOnceTheAcceptanceIsTakenBack() throws Exception {
+    Node mistaken = coordinators.getFirst();
+    Node empty = coordinators.getLast();
+    accept(List.of(mistaken));
+    mistaken.start();
+    await(mistaken::offersItsLog);
+    coordinators.get(1).start();
+    empty.wipe();
+    empty.start();
+    await(empty::offersItsLog);
+
+    mistaken.stop();
+    Files.delete(mistaken.folder().resolveSibling(Consensus.ACCEPT_LOSS));
+    mistaken.start();
+
+    assertThat(empty.member().isRefilling()).isTrue();
+    assertThat(empty.era()).isZero();
   }
 
   private void acceptWithoutTheArbiter() throws Exception {

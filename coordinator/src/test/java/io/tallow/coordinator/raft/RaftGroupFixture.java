@@ -326,9 +326,13 @@ final class RaftGroupFixture implements AutoCloseable {
               config.leaveOutAfter());
     }
 
-    boolean answersForItsEra() {
+    boolean offersItsLog() {
       var ask = new RaftRequest.AskEra();
-      return succeeds(peerLoop, () -> network.call(peer.address(), ask, Duration.ofSeconds(5)));
+      return CompletableFuture.supplyAsync(
+              () -> network.call(peer.address(), ask, Duration.ofSeconds(5)), peerLoop)
+          .thenCompose(reply -> reply)
+          .handle((standing, _) -> standing != null && standing.offeredIndex() != null)
+          .join();
     }
 
     long era() {

@@ -1,6 +1,7 @@
 package io.tallow.disk.upkeep;
 
 import io.tallow.wire.CatalogStamp;
+import io.tallow.wire.DiskDuties;
 import io.tallow.wire.DiskDuties.RegionDuty;
 import io.tallow.wire.DiskRequest.Roster;
 import io.tallow.wire.runtime.Loop;
@@ -20,6 +21,7 @@ public final class RosterFile {
   private final NumbersFile file;
   private @Nullable Roster stored;
   private boolean storing;
+  private long removals = Long.MAX_VALUE;
 
   /** Reads the file, and blocks. */
   public RosterFile(Loop loop, Volume volume) throws IOException {
@@ -30,6 +32,13 @@ public final class RosterFile {
 
   public @Nullable Roster stored() {
     return stored;
+  }
+
+  /** The duties that trim a purged table's log must not leave it on the roster. */
+  boolean isOutdatedBy(DiskDuties ofLogs) {
+    boolean hasRisen = ofLogs.removals() > removals;
+    removals = ofLogs.removals();
+    return hasRisen;
   }
 
   /** A failure is tried again with the next duties. */

@@ -225,6 +225,11 @@ public final class Upkeep {
   /** Logs are trimmed on committed state only (S14). */
   private void applyLogDuties(List<Long> held, DiskDuties duties) {
     isDraining = duties.draining();
+    if (roster.isOutdatedBy(duties)) {
+      reader
+          .regions(folders.regionIds(), stamp.latest())
+          .thenAccept(regions -> roster.note(regions.stamp(), regions.regions()));
+    }
     var trim = new Trim(heard.index(), new TreeMap<>(), new TreeSet<>(held));
     for (LogDuty log : duties.logs()) {
       trim.gone.remove(log.lease());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.Operation;
+import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.nio.file.Path;
@@ -111,7 +112,15 @@ final class StandingConditionsTest {
       stage.world.runFor(Duration.ofSeconds(1));
     }
     assertThat(stage.cluster.router(gateway).isFit()).isFalse();
+    // On TCP, the connections that lose packets are reset again and again.
+    stage.world.links().breakConnectionsOf(PeerRequest.Echo.class::isInstance);
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(stage.cluster.router(gateway).isFit()).isFalse();
     assertThat(stage.results("failover")).isEmpty();
+
+    stage.world.links().breakConnectionsOf(_ -> false);
+    stage.world.links().repair();
+    stage.until("it takes clients again", stage.cluster.router(gateway)::isFit);
   }
 
   @Test

@@ -64,7 +64,7 @@ final class PacketTrials {
     host.triedAt = health.now;
     NodeWatch target = answeringOn(host);
     if (target == null) {
-      end(host);
+      endUnlessJammed(host);
       return;
     }
     boolean[] anotherHasPassed = {false};
@@ -81,10 +81,22 @@ final class PacketTrials {
               && health.isUp(target)) {
             host.isJammed |= anotherHasPassed[0] && !health.isBehind(target);
             begin(host, true);
+          } else if (failure instanceof CallFailure) {
+            endUnlessJammed(host);
           } else {
             end(host);
           }
         });
+  }
+
+  /** Lost packets also break connections, and hold up the answers to probes. */
+  private void endUnlessJammed(HostWatch host) {
+    if (host.isJammed
+        && host.nodes.stream().anyMatch(node -> health.now - node.dueAt < health.patience)) {
+      term.schedule(LIMIT.dividedBy(4), () -> begin(host, true));
+    } else {
+      end(host);
+    }
   }
 
   private void end(HostWatch host) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** The network between machines. Until told otherwise it delivers everything, once and in order. */
@@ -52,6 +53,7 @@ public final class Links {
   private final Map<Address, Uplink> uplinks = new HashMap<>();
   boolean stampsRequests = true;
   private boolean relaying = true;
+  private Predicate<Request<?>> breaking = _ -> false;
   Consumer<Request<?>> arrivals = _ -> {};
   private Tap tap = (_, _, _) -> {};
   private Observer observer = (_, _, _, _) -> {};
@@ -164,8 +166,13 @@ public final class Links {
     observer.answered(node, request, reply, failure);
   }
 
-  boolean breaksConnection() {
-    return dropRate > 0 && world.random().nextDouble() < dropRate;
+  /** Breaks the connection of each such request. */
+  public void breakConnectionsOf(Predicate<Request<?>> requests) {
+    breaking = requests;
+  }
+
+  boolean breaksConnection(Request<?> request) {
+    return breaking.test(request) || (dropRate > 0 && world.random().nextDouble() < dropRate);
   }
 
   void sendLate(Address from, Address to, Runnable arrival) {

@@ -279,7 +279,7 @@ final class SimulatedProcess implements Loop, Network {
             () -> call.reply.completeExceptionally(call.failure(CallFailure.Kind.TIMED_OUT)));
     call.reply.whenComplete((_, _) -> expiry.cancel());
     if (!ended && world.links().carries(request)) {
-      if (world.links().breaksConnection()) {
+      if (world.links().breaksConnection(request)) {
         // The caller hears of the break at once, while its request is still on its way.
         call.respond(null, call.failure(CallFailure.Kind.LOST));
         world.links().sendLate(machine.address(), to, call::arrive);

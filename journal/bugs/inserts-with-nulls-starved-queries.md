@@ -10,5 +10,15 @@
 
 **Test.** `FailedClearingTest.aQueryWaitsOnlyForTheInsertsThatItMetFirst`.
 
-**Still open.** The script still got 503s on an overloaded machine (54 of 211). Presumably one correction of 128 regions there outlasts the gateway's wait for one try, and the next try meets the next correction.
-The gateway would have to carry the first try's limit to the others.
+**A second fix.** On two cores a third of the queries still got a 503. Preparing 128 regions, four at a time, took longer than a query may wait.
+But a query need not wait while its own node is still preparing that write in any region. The leader needs that node's answer before it asks whether the client waits, so a client that has had an error by now never sees the write commit.
+A later owner could answer in this one's place, but only after a release or a fence, and the scan checks for both (S13).
+
+| On two cores | Queries with a 503 | Median |
+|---|---|---|
+| Before, three runs | 32 to 40% | 1.8 to 2.6 s |
+| Settle 64 regions at once, two runs | 30% and 36% | 1.6 and 2.2 s |
+| Prepare 32 at once too, one run. It multiplies the memory that a correction takes. | 5% | 2.0 s |
+| **No wait while the node prepares,** two runs | None of 3,857 | 0.04 s |
+
+**Test.** `FailedClearingTest.noQueryWaitsForAnInsertThatItsOwnerIsStillPreparing`. With the wait left out altogether, `aQueryWaitsForAnInsertThatMayStillCommit` fails.

@@ -7,7 +7,9 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,51 @@ final class FailedClearingTest extends SqlStage {
       assertThat(stage.await(client.sql(DATABASE, "SELECT count(*) FROM wide")).error()).isEmpty();
       assertThat(stage.results("correct_rows").size() - before).isLessThanOrEqualTo(2);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noQueryWaitsForAnInsertThatItsOwnerIsStillPreparing(boolean clientLeaves) {
+    run(
+        "CREATE TABLE wide (k BIGINT PRIMARY KEY, a BIGINT) WITH (regions = 8)",
+        "INSERT INTO wide SELECT k, 1 FROM generate_series(1, 300) k");
+    awaitUpkeep();
+    var catalog = stage.state().catalog();
+    long table = catalog.findTable(catalog.database(DATABASE).id(), "wide").id();
+    // One region of each owner cannot store its stage.
+    Map<Long, Long> slowByLease = new HashMap<>();
+    stage
+        .state()
+        .regions()
+        .ofTable(table)
+        .forEach(each -> slowByLease.put(each.lease(), each.id()));
+    var staging =
+        stage.cluster.holdStorageCalls((_, call) ->
+            call instanceof CoordinatorRequest.CommitManifest commit
+                && slowByLease.containsValue(commit.regionId()));
+    String rows =
+        IntStream.rangeClosed(1, 300).mapToObj("(%d, NULL)"::formatted).collect(joining(", "));
+    var insert =
+        client.sql(
+            DATABASE,
+            "INSERT INTO wide VALUES " + rows + " ON CONFLICT (k) DO UPDATE SET a = EXCLUDED.a");
+    stage.world.runFor(Duration.ofMillis(500));
+
+    var query = client.sql(DATABASE, "SELECT count(a) FROM wide");
+    stage.world.runFor(Duration.ofMillis(200));
+    assertThat(query).isDone();
+    assertThat(query.join().rows().integer(0, 0)).isEqualTo(300);
+
+    if (clientLeaves) {
+      stage
+          .cluster
+          .machines(Role.GATEWAY)
+          .forEach(each -> stage.killForAWhile(each, Duration.ZERO));
+    }
+    staging.complete(null);
+    assertThat(stage.await(insert).succeeded()).isEqualTo(!clientLeaves);
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(count("wide WHERE a = 1")).isEqualTo(clientLeaves ? 300 : 0);
   }
 
   private void keepClearing(int firstKey, boolean isEven) {

@@ -68,7 +68,8 @@ final class LeaseWork {
     procedureWork =
         new ProcedureWork(
             services, regions, housekeeper, briefer, writes::hasRoomFor, this::logEnd);
-    scans = new Scans(services, log, regions, versions, writes::hasRoomFor);
+    scans =
+        new Scans(services, log, regions, versions, writes::hasRoomFor, procedureWork::isPreparing);
     census = new Census(services, regions);
     log.ended()
         .thenRun(() -> {

@@ -58,6 +58,10 @@ final class ProcedureWork {
     corrector = new Corrector(services, regions, housekeeper);
   }
 
+  boolean isPreparing(long correctionId) {
+    return corrector.isPreparing(correctionId);
+  }
+
   CompletableFuture<?> handle(RegionRequest<?> request) {
     return switch (request) {
       case RegionRequest.ReportLoad report ->

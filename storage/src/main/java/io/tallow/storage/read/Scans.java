@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ public final class Scans {
   private final Regions regions;
   private final VersionCheck versions;
   private final Predicate<Region> hasRoom;
+  private final LongPredicate isPreparing;
   private final SharedLoop loop;
   private final Sequels sequels;
   private int running;
@@ -60,7 +62,9 @@ public final class Scans {
       LogWriter log,
       Regions regions,
       VersionCheck versions,
-      Predicate<Region> hasRoom) {
+      Predicate<Region> hasRoom,
+      LongPredicate isPreparing) {
+    this.isPreparing = isPreparing;
     this.services = services;
     this.log = log;
     this.regions = regions;
@@ -190,6 +194,7 @@ public final class Scans {
     /**
      * A staged write's client may have had an error already, so no query may miss it (S9). The
      * client of one that is staged after the scan's arrival still waited then, or it never commits.
+     * That also holds for one that this node is still preparing in another region.
      */
     boolean awaitsStagedWrite() {
       boolean isFirstLook = awaitedWrite == 0;
@@ -199,7 +204,7 @@ public final class Scans {
         if (region != null && region.store().hasStagedWriteIn(region.schema(), request.plan())) {
           long id = region.store().stagedCorrection().orElseThrow();
           awaitedWrite = isFirstLook ? Math.max(awaitedWrite, id) : awaitedWrite;
-          awaits |= id <= awaitedWrite;
+          awaits = awaits || (id <= awaitedWrite && !isPreparing.test(id));
         }
       }
       return awaits;

@@ -29,9 +29,11 @@ import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongUnaryOperator;
@@ -61,6 +63,8 @@ public final class Corrector {
 
   /** The latest correction that each open region has heard of. */
   private final Map<Region, Work> latest = new HashMap<>();
+
+  private final Set<Work> preparing = new HashSet<>();
 
   public Corrector(Services services, Regions regions, Housekeeper housekeeper) {
     this.services = services;
@@ -100,6 +104,17 @@ public final class Corrector {
           }
         });
     return reply;
+  }
+
+  /**
+   * Whether the leader still lacks this node's word that the correction is prepared. It then has
+   * yet to ask whether the client waits, so a client that has had an error never sees it commit
+   * (S20).
+   */
+  public boolean isPreparing(long id) {
+    return preparing.stream()
+        .anyMatch(
+            work -> work.id == id && !work.isEnded && work.region.state() == RegionState.SERVING);
   }
 
   public CompletableFuture<Done> settle(Region region, RegionRequest.SettleCorrection request) {
@@ -243,10 +258,11 @@ public final class Corrector {
         MemoryBudget memory = services.engine().scanMemory();
         var job = new Job(services.loop(), request.tenant(), 0, memory);
         housekeeper.rewriterOf(region).hurry();
-
+        preparing.add(this);
         prepared =
             idle.thenCompose(_ -> request.onlyCounts() ? count(job) : stage(request, job))
                 .whenComplete((_, _) -> {
+                  preparing.remove(this);
                   job.close();
                   region.deletions().preparationEnded(id);
                   closePreparation();

@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.state.RewriteTry;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
@@ -9,6 +10,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -129,6 +131,31 @@ final class FullDisksTest {
     run("DROP DATABASE copy");
 
     assertThat(stage.ledger().result(restore).failure().message()).contains("disks are full");
+  }
+
+  @Test
+  void restartsAfterRewritesThatFoundNoRoomAreNotCountedAgainstThem() {
+    write("big", Duration.ZERO);
+    fill();
+    stage.world.runFor(Duration.ofSeconds(20));
+
+    List<Integer> losses = new ArrayList<>();
+    stage.atCommit(
+        () -> {
+          RewriteTry tried = stage.state().regions().get(regions.getFirst()).flush();
+          losses.add(tried.losses());
+          return false;
+        },
+        () -> {});
+
+    for (int restart = 0; restart < 3; restart++) {
+
+      stage.killForAWhile(
+          stage.owner(stage.state().regions().get(regions.getFirst())), Duration.ofSeconds(1));
+      stage.world.runFor(Duration.ofSeconds(20));
+    }
+
+    assertThat(losses).isNotEmpty().containsOnly(0);
   }
 
   @Test

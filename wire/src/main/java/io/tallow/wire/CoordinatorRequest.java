@@ -138,12 +138,25 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * Asks before a flush or a compaction in the background, so that the leader knows of it.
    *
    * @param unhurried nothing waits for the rewrite, so its requests may wait to share a Raft entry
+   * @param isTakenBack the last one has ended without a commit, so a later loss is not its doing
    */
   record BeginRewrite(
-      long lease, long regionId, boolean isFlush, @Since(value = 5, hint = true) boolean unhurried)
+      long lease,
+      long regionId,
+      boolean isFlush,
+      @Since(value = 5, hint = true) boolean unhurried,
+      @Since(value = 7, hint = true) boolean isTakenBack)
       implements CoordinatorRequest<Permit> {
     public BeginRewrite(long lease, long regionId, boolean isFlush) {
       this(lease, regionId, isFlush, false);
+    }
+
+    public BeginRewrite(long lease, long regionId, boolean isFlush, boolean unhurried) {
+      this(lease, regionId, isFlush, unhurried, false);
+    }
+
+    public BeginRewrite takenBack() {
+      return new BeginRewrite(lease, regionId, isFlush, true, true);
     }
   }
 

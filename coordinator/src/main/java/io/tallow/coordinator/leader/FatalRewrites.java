@@ -116,6 +116,14 @@ final class FatalRewrites {
     }
   }
 
+  /** The work has failed or was interrupted, and its owner still runs. */
+  void outlived(long leaseId, Work work, Consumer<Change> record) {
+    Attempt last = attempts.get(work);
+    if (last != null && last.begun && last.lease == leaseId) {
+      note(work, new Attempt(leaseId, false, 0, workspace.term().nanoTime()), record);
+    }
+  }
+
   void committed(Work work) {
     attempts.remove(work);
   }

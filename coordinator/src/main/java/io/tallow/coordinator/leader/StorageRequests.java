@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Answers what storage nodes ask about their logs, manifests and schemas. */
 final class StorageRequests {
@@ -124,13 +125,15 @@ final class StorageRequests {
   CompletableFuture<CoordinatorRequest.Permit> beginRewrite(
       CoordinatorRequest.BeginRewrite request) {
     Region region = state.regions().find(request.regionId());
+    var work = new FatalRewrites.Work(request.regionId(), request.isFlush());
+    Consumer<Change> record = tried -> change(tried, request.unhurried());
+    boolean isLive = region != null && state.leases().findLive(request.lease()) != null;
+    if (isLive && request.isTakenBack()) {
+      fatal.outlived(request.lease(), work, record);
+    }
     boolean granted =
-        region != null
-            && state.leases().findLive(request.lease()) != null
-            && fatal.mayBegin(
-                request.lease(),
-                new FatalRewrites.Work(region.id(), request.isFlush()),
-                tried -> change(tried, request.unhurried()));
+        isLive && !request.isTakenBack() && fatal.mayBegin(request.lease(), work, record);
+
     return answer(new CoordinatorRequest.Permit(granted), request.unhurried());
   }
 

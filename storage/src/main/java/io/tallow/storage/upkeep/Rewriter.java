@@ -280,15 +280,21 @@ public final class Rewriter {
 
   private CompletableFuture<Boolean> ifPermitted(
       boolean isFlush, Supplier<CompletableFuture<Boolean>> rewrite) {
+    var begin = new BeginRewrite(lease, region.spec().regionId(), isFlush, isUnhurried);
     return services
         .coordinator()
-        .call(
-            new BeginRewrite(lease, region.spec().regionId(), isFlush, isUnhurried),
-            ManifestCommit.CALL_LIMIT)
+        .call(begin, ManifestCommit.CALL_LIMIT)
         .thenCompose(permit ->
             permit.granted() && region.state() != RegionState.CLOSED
-                ? rewrite.get()
+                ? rewrite.get().whenComplete((committed, _) -> takeBackUnless(committed, begin))
                 : CompletableFuture.completedFuture(false));
+  }
+
+  /** The leader would otherwise count this node's next restart against the work. */
+  private void takeBackUnless(@Nullable Boolean committed, BeginRewrite begin) {
+    if (!Boolean.TRUE.equals(committed) && region.state() != RegionState.CLOSED) {
+      var _ = services.coordinator().call(begin.takenBack(), ManifestCommit.CALL_LIMIT);
+    }
   }
 
   private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> rewrite) {

@@ -6,6 +6,6 @@
 
 **Fix.** `Patience` gives back only the time that the nodes report as work. A statement that has run for 4 s still gets a fresh limit at each step, and so does a connection after a lock, since its client chose to wait.
 
-An owner that stalls late in a request can still take it past 4 s, since a stall cannot be told from work for the first 2 s.
+A scan also waited until its owner had been silent for 2 s, so one that began late still passed 4 s. Once the limit is up, a young call now ends at the first missed ping.
 
 **Test.** `ReplyTimeTest`.

@@ -1,5 +1,7 @@
 package io.tallow.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.Role;
@@ -20,8 +22,9 @@ final class ReplyTimeTest extends SqlStage {
         "INSERT INTO assets VALUES ('a', 1)");
   }
 
-  @Test
-  void aWaitForALockAndOneForAnOwnerShareTheLimit() {
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1900})
+  void aWaitForALockAndOneForAnOwnerShareTheLimit(int stallAtMillis) {
     var holder =
         new TextClient(stage.world, stage.cluster, stage.cluster.machines(Role.GATEWAY).getFirst())
             .connect(DATABASE);
@@ -30,9 +33,9 @@ final class ReplyTimeTest extends SqlStage {
     long start = stage.world.nanoTime();
     var update =
         client.withoutConnection().timed(DATABASE, "UPDATE assets SET v = v + 1 WHERE k = 'a'");
-    stage.world.runFor(Duration.ofSeconds(1));
-    stallOwners();
-    stage.world.runFor(Duration.ofMillis(800));
+    stage.world.runFor(Duration.ofMillis(stallAtMillis));
+stallOwners();
+stage.world.runFor(Duration.ofMillis(1900 - stallAtMillis));
     assertThat(update).isNotDone();
     assertThat(holder.apply("ROLLBACK").error()).isEmpty();
 

@@ -49,6 +49,9 @@ final class ReadDelivery<R, T> {
   /** Longer than a node waits for a region to open before it refuses. */
   private static final Duration HOLD = Duration.ofMillis(1500);
 
+  /** A node that was silent from the call's start is unreachable by then. */
+  private static final Duration YOUNG_CALL = Duration.ofMillis(2500);
+
   private static final Backoff BACKOFF =
       Backoff.doubling(Duration.ofMillis(2), Duration.ofMillis(64));
 
@@ -95,8 +98,7 @@ final class ReadDelivery<R, T> {
     }
 
     boolean isBlocked() {
-      return !settled
-          && (call == null || !call.sent || links.network().isUnreachable(call.node.address()));
+      return !settled && (call == null || !call.sent || call.isStalled());
     }
   }
 
@@ -394,7 +396,14 @@ final class ReadDelivery<R, T> {
       return question.about(targets, !answers.isEmpty(), gatewayConfirms);
     }
 
-    void takeCredit() {
+    /** Work under way outlasts a short pause. A call that is younger than that has none to lose. */
+    boolean isStalled() {
+      return loop.nanoTime() - sentAt < YOUNG_CALL.toNanos()
+          ? links.network().isSilent(node.address())
+          : links.network().isUnreachable(node.address());
+    }
+
+void takeCredit() {
       StorageRequest<R> request = request();
       if (!(request instanceof StorageRequest.Scan)) {
         send(request);

@@ -12,7 +12,9 @@ A and B run, and C is away. B restarts.
 
 **Shortened.** B needs only A's word once the two have a pact, which was made after 45 s. Safety never depended on that time. It only put off the case in which a pact cannot be ended: its holder's host dies while it has three witnesses or none.
 With four witnesses a pact outlives any one host, so it is now made after 2 s. That takes disk nodes on four hosts or racks.
-It is also made after 2 s if C's port refuses connections. C will then come back as a restarted member, which needs both others even without a pact.
+Three witnesses do as well if none shares a coordinator's host, as in three large racks.
+It is also made after 2 s if C's port refuses connections while every disk node answers. C will then come back as a restarted member, which needs both others even without a pact.
+The refusal alone [was not enough](bugs/a-rejecting-firewall-left-two-coordinators-without-a-leader.md).
 
 | Option | |
 |---|---|

@@ -1,7 +1,5 @@
 package io.tallow.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.Role;
@@ -11,6 +9,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement that only waits is answered within 4 s, however many things it waits for. */
 final class ReplyTimeTest extends SqlStage {
@@ -34,8 +34,8 @@ final class ReplyTimeTest extends SqlStage {
     var update =
         client.withoutConnection().timed(DATABASE, "UPDATE assets SET v = v + 1 WHERE k = 'a'");
     stage.world.runFor(Duration.ofMillis(stallAtMillis));
-stallOwners();
-stage.world.runFor(Duration.ofMillis(1900 - stallAtMillis));
+    stallOwners();
+    stage.world.runFor(Duration.ofMillis(1900 - stallAtMillis));
     assertThat(update).isNotDone();
     assertThat(holder.apply("ROLLBACK").error()).isEmpty();
 

@@ -1,11 +1,14 @@
 package io.tallow.coordinator.raft;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +27,7 @@ final class Absences {
   /** With too few witnesses, the loss of one leaves a pact that nobody can void. */
   private static final Duration REVIEW_OF_FEW_WITNESSES = Duration.ofSeconds(3);
 
-  /** A pact with all its witnesses can be ended without any one host, so it need not be put off. */
+  /** For a pact that can be ended without any one host, and so need not be put off. */
   private static final Duration SHORT_ABSENCE = Duration.ofSeconds(2);
 
   private final RaftConfig config;
@@ -86,9 +89,9 @@ final class Absences {
       } else if (!present.contains(name) && barring != null) {
         inTurn(() -> voidPact(name, barring));
       } else if (own == null && admitted && isLongAbsent(name, standing)) {
-        inTurn(() -> leaveOut(name, 0));
+        inTurn(() -> chooseWitnesses().thenAccept(chosen -> leaveOut(name, chosen)));
       } else if (own == null && admitted && isWorthTrying(member.getValue())) {
-        inTurn(() -> leaveOut(name, gone.contains(name) ? 0 : PactWitnesses.MOST));
+        inTurn(() -> leaveOutEarly(name));
       } else if (own != null && standing.admitted()) {
         // No new pact can be made with a partner that has restarted since the review began.
         if (own.id() == outdatedPact) {
@@ -140,14 +143,40 @@ final class Absences {
     return now - lastSeenAt > SHORT_ABSENCE.toNanos() && now - reviewedAt > SHORT_ABSENCE.toNanos();
   }
 
-  private CompletableFuture<Void> leaveOut(String absent, int fewestWitnesses) {
+  private CompletableFuture<Void> leaveOutEarly(String absent) {
     return chooseWitnesses()
-        .thenAccept(chosen -> {
-          if (chosen.size() >= fewestWitnesses) {
-            guard.leaveOut(absent, loop.random().nextLong() | 1, chosen.isEmpty() ? null : chosen);
-          }
-          reviewedAt = loop.nanoTime();
-        });
+        .thenCompose(chosen ->
+            isHarmless(absent, chosen)
+                .thenAccept(isHarmless -> {
+                  reviewedAt = loop.nanoTime();
+                  if (isHarmless) {
+                    leaveOut(absent, chosen);
+                  }
+                }));
+  }
+
+  /** Whether the loss of this member's host would leave the other two no worse off for the pact. */
+  private CompletableFuture<Boolean> isHarmless(String absent, List<NodeIdentity> chosen) {
+    if (chosen.size() == PactWitnesses.MOST) {
+      return completedFuture(true);
+    }
+    if (!chosen.isEmpty() && chosen.stream().noneMatch(this::sharesAMembersHost)) {
+      return witnesses.doAllAnswer(chosen);
+    }
+    // A firewall refuses too, but then also for the disk node on that host.
+    return gone.contains(absent)
+        ? loop.adopt(disks.get()).thenCompose(witnesses::doAllAnswer)
+        : completedFuture(false);
+  }
+
+  private boolean sharesAMembersHost(NodeIdentity disk) {
+    return config.members().stream()
+        .anyMatch(member -> member.address().host().equals(disk.address().host()));
+  }
+
+  private void leaveOut(String absent, List<NodeIdentity> chosen) {
+    guard.leaveOut(absent, loop.random().nextLong() | 1, chosen.isEmpty() ? null : chosen);
+    reviewedAt = loop.nanoTime();
   }
 
   private CompletableFuture<Void> voidPact(String holder, Pact pact) {
@@ -175,7 +204,10 @@ final class Absences {
   }
 
   private CompletableFuture<List<NodeIdentity>> chooseWitnesses() {
-    return loop.adopt(disks.get()).thenCompose(witnesses::choose);
+    return loop.adopt(disks.get())
+        .thenApply(
+            all -> all.stream().sorted(Comparator.comparing(this::sharesAMembersHost)).toList())
+        .thenCompose(witnesses::choose);
   }
 
   /**

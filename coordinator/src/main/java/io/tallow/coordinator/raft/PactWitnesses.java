@@ -73,6 +73,14 @@ final class PactWitnesses {
         });
   }
 
+  CompletableFuture<Boolean> doAllAnswer(List<NodeIdentity> disks) {
+    return CompletableFuture.allOf(
+            disks.stream()
+                .map(disk -> ask(new Witness(disk), 0, false))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, failure) -> failure == null);
+  }
+
   /** The first disk of each failure domain. */
   private static Stream<NodeIdentity> apart(Stream<NodeIdentity> disks) {
     Set<String> taken = new HashSet<>();

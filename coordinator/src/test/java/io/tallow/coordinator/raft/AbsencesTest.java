@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.node.DiskNode;
+import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
@@ -32,9 +33,7 @@ class AbsencesTest {
   private final OldDiskGuard guard = new OldDiskGuard(2);
   private final List<NodeIdentity> disks = new ArrayList<>();
   private final List<Peer> members =
-      Stream.of("holder", "partner", "absent")
-          .map(name -> new Peer(name, world.machine(name).address()))
-          .toList();
+      List.of(onHostOf("a", "holder"), onHostOf("b", "partner"), onHostOf("c", "absent"));
   private final RaftConfig config = new RaftConfig("holder", members, Path.of("unused"), 1);
   private final Absences absences =
       new Absences(config, holder.loop(), guard, witnesses, () -> completedFuture(disks));
@@ -86,7 +85,7 @@ class AbsencesTest {
     hearThePartnerFor(TWO_REVIEWS);
 
     assertThat(guard.pact().vouches()).isTrue();
-    assertThat(guard.pact().witnessNames()).containsExactly("a", "b", "c", "d");
+    assertThat(guard.pact().witnessNames()).containsExactlyInAnyOrder("a", "b", "c", "d");
   }
 
   /** After a host's reboot, its coordinator makes a pact before its disk node answers. */
@@ -144,10 +143,35 @@ class AbsencesTest {
     assertThat(guard.pact().vouches()).isTrue();
   }
 
+  @Test
+  void aFirewallThatRefusesAWholeHostIsNoSignOfThat() {
+    Stream.of("a", "b", "c").forEach(this::startDisk);
+    world.machine("c").kill();
+    absences.refused("absent");
+
+    hearThePartnerFor(Duration.ofSeconds(40));
+
+    assertThat(guard.pact()).isNull();
+  }
+
+  @Test
+  void onThreeRacksWitnessesBesideTheCoordinatorsHostsAreEnough() {
+    Stream.of("a", "b", "c").forEach(name -> startDisk(name, "rack-" + name));
+    Stream.of("a", "b", "c").forEach(name -> startDisk(name + "2", "rack-" + name));
+
+    hearThePartnerFor(Duration.ofSeconds(3));
+
+    assertThat(guard.pact().witnessNames()).containsExactly("a2", "b2", "c2");
+  }
+
   private void hearThePartnerFor(Duration time) {
     for (long poll = 0; poll < time.dividedBy(POLL); poll++) {
       hearThePartner(true);
     }
+  }
+
+  private Peer onHostOf(String disk, String name) {
+    return new Peer(name, new Address(world.machine(disk).address().host(), 2));
   }
 
   private void hearThePartner(boolean admitted) {
@@ -163,8 +187,12 @@ class AbsencesTest {
   }
 
   private void startDisk(String name) {
+    startDisk(name, null);
+  }
+
+  private void startDisk(String name, String rack) {
     Environment own = world.machine(name).boot();
-    var self = new NodeIdentity(name, Role.DISK, name, world.machine(name).address(), 1);
+    var self = new NodeIdentity(name, Role.DISK, name, world.machine(name).address(), 1, rack);
     var client =
         new CoordinatorClient(own.loop(), own.network(), List.of(members.getFirst().address()));
     world.await(new DiskNode(own, self, client, DiskSettings.SMALL).start());

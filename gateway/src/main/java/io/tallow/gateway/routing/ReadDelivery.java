@@ -403,7 +403,7 @@ final class ReadDelivery<R, T> {
           : links.network().isUnreachable(node.address());
     }
 
-void takeCredit() {
+    void takeCredit() {
       StorageRequest<R> request = request();
       if (!(request instanceof StorageRequest.Scan)) {
         send(request);

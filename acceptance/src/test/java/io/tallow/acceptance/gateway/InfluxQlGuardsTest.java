@@ -222,10 +222,18 @@ class InfluxQlGuardsTest {
 
   @Test
   void aStatementThatIsSlowToPlanHoldsUpNoOtherAndCanBeCancelled() throws Exception {
-    // Each pattern is tried on each column, which would take minutes.
+    root.store(
+        "wide",
+        IntStream.range(0, 1000)
+            .mapToObj(i -> "x".repeat(240) + i + "=1")
+            .collect(Collectors.joining(",", "long ", " 1")));
+    // Each pattern is tried on each name, which would take many minutes.
     String patterns =
-        IntStream.range(0, 60_000).mapToObj(i -> "/.*x" + i + "/").collect(Collectors.joining(","));
-    var slow = new FutureTask<>(() -> ask(root, "wide", "SELECT " + patterns + " FROM w"));
+        IntStream.range(0, 200)
+            .mapToObj(i -> "/(x*){500}y" + i + "/")
+            .collect(Collectors.joining(","));
+    var slow = new FutureTask<>(() -> ask(root, "wide", "SELECT " + patterns + " FROM long"));
+
     Thread.ofVirtual().start(slow);
     String listed = " FROM system.queries WHERE statement LIKE 'SELECT /%'";
     Pause.until(

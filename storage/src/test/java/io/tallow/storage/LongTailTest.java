@@ -6,12 +6,14 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.scan.ScanResult;
+import io.tallow.wire.CoordinatorRequest.BeginRewrite;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.StorageRequest.RegionState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A region opens with a tail that a node with far more memory has left. */
 class LongTailTest {
@@ -55,6 +57,8 @@ class LongTailTest {
 
     assertThat(stateAfterAWhile()).isEqualTo(RegionState.OPENING);
     assertThat(bench.mostUnflushedBytes).isLessThan(2 * LIMIT);
+    List<BeginRewrite> tries = bench.asked(BeginRewrite.class);
+    assertThat(tries).contains(tries.getFirst().takenBack());
 
     bench.roomForObjects = Integer.MAX_VALUE;
     assertThat(stateAfterAWhile()).isEqualTo(RegionState.SERVING);
@@ -88,6 +92,17 @@ class LongTailTest {
     assertThat(bench.logReads).isEqualTo(reads);
 
     bench.permitsRewrites = true;
+    assertThat(stateAfterAWhile()).isEqualTo(RegionState.SERVING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its rows do not fit, and the leader holds back the flush that would store them",
+      withExceptions = AssertionError.class)
+  void itServesWhileItsFlushIsHeldBack() {
+    leaveTail(100);
+    bench.permitsRewrites = false;
+
     assertThat(stateAfterAWhile()).isEqualTo(RegionState.SERVING);
   }
 

@@ -70,7 +70,7 @@ final class ReplayFlush implements PartFlushes {
   private CompletableFuture<?> begin(RegionStore store) {
     committedObjects = store.retainedObjects();
     // Those of an earlier owner that failed in the same way.
-    giveUp();
+    deleteUncommitted();
     return askLeader()
         .thenRun(() -> {
           hasBegun = true;
@@ -81,12 +81,12 @@ final class ReplayFlush implements PartFlushes {
   /** The leader counts the owners that are lost in a flush. */
   @Override
   public CompletableFuture<?> askLeader() {
-    var request = new BeginRewrite(lease, region.spec().regionId(), true, false);
+
     return isPermitted
         ? completedFuture(true)
         : services
             .coordinator()
-            .call(request, ManifestCommit.CALL_LIMIT)
+            .call(beginning(), ManifestCommit.CALL_LIMIT)
             .thenAccept(permit -> {
               require(permit.granted(), "its flushes are held back");
               isPermitted = true;
@@ -100,6 +100,18 @@ final class ReplayFlush implements PartFlushes {
 
   @Override
   public void giveUp() {
+    deleteUncommitted();
+    if (isPermitted && region.state() != RegionState.CLOSED) {
+      // The leader would otherwise count this node's next restart against the flush.
+      var _ = services.coordinator().call(beginning().takenBack(), ManifestCommit.CALL_LIMIT);
+    }
+  }
+
+  private BeginRewrite beginning() {
+    return new BeginRewrite(lease, region.spec().regionId(), true, false);
+  }
+
+  private void deleteUncommitted() {
     if (committedObjects != null && region.state() == RegionState.OPENING) {
       region.folder().failed();
       region.folder().collectGarbage(committedObjects);

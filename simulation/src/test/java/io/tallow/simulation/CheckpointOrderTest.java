@@ -182,7 +182,6 @@ final class CheckpointOrderTest extends SqlStage {
     writeInTurn(Duration.ofMillis(20), 0);
     StageArchive.start(stage, folder);
     var daemons = new TimeDaemons(stage.world, Duration.ofSeconds(1));
-    daemons.steps = false;
     if (plantsFault) {
       daemons.slewsSteadyClocks = true;
       stage.cluster.distortStorageReplies(
@@ -214,6 +213,8 @@ final class CheckpointOrderTest extends SqlStage {
       stage.world.runFor(Duration.ofMillis(130));
       statements.add(deleteFromOtherTable());
     }
+    // After a step of the leader's clock, a restore may not wait for the next round.
+    stage.world.runFor(Duration.ofSeconds(20));
     List<Long> leads = new ArrayList<>();
     for (long statement : statements) {
       restore("before" + statement, archive, new Wish(null, null, statement));

@@ -21,8 +21,6 @@ final class TimeDaemons {
   /** With true, it plants a fault: what should be the steady clock is slewed too. */
   boolean slewsSteadyClocks;
 
-  boolean steps = true;
-
   TimeDaemons(World world, Duration longestSpell) {
     this.world = world;
     this.longestSpell = longestSpell;
@@ -48,7 +46,7 @@ final class TimeDaemons {
     if (slewsSteadyClocks) {
       machine.setSteadyRate(rate);
     }
-    if (steps && random.nextInt(4) == 0) {
+    if (random.nextInt(4) == 0) {
       machine.shiftWallClock(Duration.ofSeconds(random.nextInt(-600, 600)));
     }
     world.schedule(

@@ -4,6 +4,6 @@
 
 **Cause.** Two gateways wrote different states of one run under one key. Whoever resolved an orphan without an alert wrote nothing.
 
-**Fix.** Each state has its own microsecond, and whoever resolves an alarm records that. A gateway that dies just between a dropped alert's resolution and its row still leaves it open.
+**Fix.** Each state has its own microsecond, and whoever resolves an alarm records that. A gateway that dies just between a dropped alert's resolution and its row still leaves it open, which a test that is expected to fail shows.
 
 **Test.** `AlertHistoryTest.anAlarmThatOnlyOneGatewayRaisedIsRecordedAsFiring` and `whoeverResolvesADroppedAlertsAlarmRecordsThat`.

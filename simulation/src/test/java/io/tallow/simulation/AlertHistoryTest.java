@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The history is an audit of the alarms, and never causes a notice (S31). */
 class AlertHistoryTest extends AlertStage {
@@ -131,6 +132,21 @@ class AlertHistoryTest extends AlertStage {
     manager.refused.clear();
     pass(40);
     assertThat(manager.firing("hot")).isEmpty();
+    assertThat(rows(STATES).getLast()).containsExactly("resolved");
+  }
+
+  @Test
+  @ExpectedToFail("nobody reads the history of an alert that is gone")
+  void aDroppedAlertsAlarmIsClosedThoughItsGatewaysDiedBeforeRecordingThat() {
+    fire();
+    stage.world.links().allowRelays(false);
+    stage.cut(gateways(), Role.STORAGE);
+    var _ = stage.await(stage.change(new SchemaChange.DropAlert(DATABASE, "hot", false)));
+    stage.until("it resolves", () -> manager.firing("hot").isEmpty());
+    gateways().forEach(Machine::kill);
+    stage.world.links().heal();
+    gateways().forEach(stage.cluster::bootIfDown);
+    pass(60);
     assertThat(rows(STATES).getLast()).containsExactly("resolved");
   }
 

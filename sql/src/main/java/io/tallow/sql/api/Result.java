@@ -33,6 +33,10 @@ public record Result(
     return new Result(command, List.of(), NOTHING, NO_MORE, notice);
   }
 
+  public Result with(@Nullable String remark) {
+    return new Result(command, columns, first, rest, remark);
+  }
+
   public static Result of(SystemTable table) {
     return new Result(SELECT, table.columns(), table.toPage(), NO_MORE);
   }

@@ -202,13 +202,14 @@ final class ModificationRun {
             ? found
             : present.guard(reading, found, staged -> readAgain(present, found.table(), staged));
     session.checkResult(effect.columns());
+    String notice = reading.notice();
     return lock(effect)
         .thenCompose(_ -> admission.of(session, effect))
         .thenCompose(_ -> effect.carryOut(session, key))
         .thenCompose(count -> {
           endReading();
           reachesHiddenRows = false;
-          return effect.afterwards().get().thenApply(_ -> resultOf(effect, count));
+          return effect.afterwards().get().thenApply(_ -> resultOf(effect, count).with(notice));
         });
   }
 

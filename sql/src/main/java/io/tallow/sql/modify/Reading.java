@@ -3,6 +3,7 @@ package io.tallow.sql.modify;
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.Correction;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An UPDATE, a DELETE or an upsert, bound to the rows as they are at one time. */
 interface Reading {
@@ -19,6 +20,11 @@ interface Reading {
   /** Whether its subqueries run a second time, and then also see the rows that can come back. */
   default boolean readsHiddenRows() {
     return false;
+  }
+
+  /** What the client should know about the outcome, if anything. */
+  default @Nullable String notice() {
+    return null;
   }
 
   /**

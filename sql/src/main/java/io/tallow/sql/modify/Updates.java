@@ -185,6 +185,19 @@ record Updates(
     };
   }
 
+  /** A table that the block has made or emptied has no expired buckets. */
+  @Override
+  public @Nullable String notice() {
+    Session session = context.session();
+    return session.defers(table()) && !session.carries(table())
+        ? null
+        : new SparedBuckets(this).notice();
+  }
+
+  boolean reachesExpiredBuckets() {
+    return !ofExpiredBuckets().isEmpty();
+  }
+
   private boolean changesKey() {
     return bound.assigned().stream().anyMatch(column -> column.role() != ColumnRole.FIELD);
   }

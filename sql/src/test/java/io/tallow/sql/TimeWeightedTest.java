@@ -108,6 +108,9 @@ class TimeWeightedTest {
           fleet WHERE time >= START AND time < END AND time NOT IN (SELECT time FROM fleet WHERE power = 0 AND time BETWEEN START AND END) @ 02:00:00
           fleet f WHERE time >= START AND time < END AND NOT EXISTS (SELECT FROM fleet WHERE time = f.time AND power < 0 AND time >= START AND time < END) @ 01:50:00
           (SELECT f.time, h.power FROM fleet f LEFT JOIN fleet h ON h.time = f.time AND h.time >= START AND h.time < END) s WHERE time >= START AND time < END @ 01:50:00
+          (SELECT * FROM fleet WHERE time >= (SELECT min(time) + INTERVAL '10 minutes' FROM fleet) AND time < END UNION SELECT * FROM fleet WHERE time < END AND time >= (SELECT min(time) + INTERVAL '10 minutes' FROM fleet)) u @ 01:50:00
+          (SELECT * FROM fleet WHERE time >= START AND time < END UNION ALL SELECT * FROM fleet WHERE farm = 'b' AND time >= START AND time < END) u GROUP BY time_bucket_gapfill('1 day', time) @ 01:50:00
+          (SELECT * FROM fleet WHERE time >= START AND time < END UNION SELECT * FROM fleet WHERE time >= START AND time < END) u GROUP BY time_bucket_gapfill('1 day', time) @ 01:50:00
           v @ 02:00:00
           v WHERE time >= START @ 01:50:00
           """)
@@ -298,6 +301,7 @@ class TimeWeightedTest {
           SELECT integral(power, time, INTERVAL '1 month') FROM fleet @ no months
           SELECT integral(power, time), integral(power * price, time) FROM fleet JOIN (VALUES (TIMESTAMPTZ '2024-07-01 09:00Z', 2), ('2024-07-01 11:00Z', 3)) p (hour, price) ON hour = date_trunc('hour', time) WHERE time < now() @ looked up by time
           SELECT integral(n, t), integral(power, t) FROM (SELECT time_bucket('1 hour', time) AS t, power, count(*) AS n FROM fleet GROUP BY 1, 2) s @ group by that key
+          SELECT integral(power, time) FROM (SELECT * FROM fleet WHERE time < (SELECT min(time) FROM fleet) UNION ALL SELECT * FROM fleet WHERE time < (SELECT max(time) FROM fleet)) u @ each branch
           SELECT integral(power, time AT TIME ZONE farm) FROM fleet @ the stored time
           SELECT integral(power, t) FROM (SELECT time AS t, power FROM fleet UNION ALL SELECT time + INTERVAL '1 year', power FROM fleet) u @ the stored time
           SELECT integral(power, t) FROM (SELECT time AT TIME ZONE 'Europe/Paris' AS t, power FROM fleet) s WHERE t < '2023-10-29 02:30' @ comes twice

@@ -128,9 +128,7 @@ class WeighingLawsTest {
   /** A way to write the samples. */
   private record Shape(String shown, String source, boolean hasSubqueries) {
     String query(String value, long start, long end, String keys) {
-      // The branches of a union cannot be shown to have the same subqueries.
-      boolean asks = hasSubqueries && !source.contains("RANGE UNION");
-      String bound = asks ? "(SELECT %s)" : "%s";
+      String bound = hasSubqueries ? "(SELECT %s)" : "%s";
       return in(
           "time >= %s AND time < %s"
               .formatted(bound.formatted(at(start)), bound.formatted(at(end))),

@@ -147,6 +147,19 @@ final class GapFilling {
           new Demanded(TimeRange.ALL, rangeIn(input, Expressions.replace(time, values)).whole());
       case Node.Let let -> rangeIn(let.body(), time);
       case Node.Top top when top.keepsAll() -> rangeIn(top.input(), time);
+      case Node.Group group when group.isDistinct() ->
+          new Demanded(
+              TimeRange.ALL,
+              rangeIn(group.input(), Expressions.replace(time, group.repeated())).whole());
+      case Node.Union(var columns, var branches) -> {
+        List<TimeRange> ranges =
+            branches.stream()
+                .map(each ->
+                    rangeIn(each.input(), Expressions.replace(time, each.named(columns))).whole())
+                .distinct()
+                .toList();
+        yield new Demanded(TimeRange.ALL, ranges.size() == 1 ? ranges.getFirst() : TimeRange.ALL);
+      }
       default -> new Demanded(TimeRange.ALL, TimeRange.ALL);
     };
   }

@@ -14,10 +14,8 @@ import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -161,21 +159,26 @@ final class WeighedRange {
   }
 
   private Node inBranches(Node.Union union, Expression time, Depth depth) {
-    Set<Set<Edge>> ranges = new HashSet<>();
+    List<List<Edge>> ranges = new ArrayList<>();
+    List<List<Edge>> innerRanges = new ArrayList<>();
     List<Projection> branches = new ArrayList<>();
     for (Projection branch : union.branches()) {
       int before = edges.size();
       int innerBefore = innerEdges.size();
       Expression own = Expressions.replace(time, branch.named(union.columns()));
       branches.add(branch.over(withoutRange(branch.input(), own, depth)));
-      ranges.add(
-          Set.copyOf(
-              Expressions.concat(
-                  edges.subList(before, edges.size()),
-                  innerEdges.subList(innerBefore, innerEdges.size()))));
+      ranges.add(removeFrom(before, edges));
+      innerRanges.add(removeFrom(innerBefore, innerEdges));
     }
-    Refusal.UNEVEN_UNION.throwIf(ranges.size() > 1);
+    edges.addAll(ranges.stream().reduce(EqualRanges::of).orElseThrow());
+    innerEdges.addAll(innerRanges.stream().reduce(EqualRanges::of).orElseThrow());
     return new Node.Union(union.columns(), branches);
+  }
+
+  private static List<Edge> removeFrom(int first, List<Edge> all) {
+    List<Edge> removed = List.copyOf(all.subList(first, all.size()));
+    all.subList(first, all.size()).clear();
+    return removed;
   }
 
   private Node inJoin(Node.Join join, Column source, Expression time, Depth depth) {

@@ -12,6 +12,7 @@ The third has no cure by tracing, since a copied time is stored like any other.
 | **Cut both sides of every comparison** | Chosen. A prototype of ten lines cured the scripts, but the planner could not see a range through its cuts. |
 
 Only a direct comparison with a finer constant is exact, so that one row of several in a microsecond can still be named. `GROUP BY` and `DISTINCT` stay exact: they compare a table with itself, and cutting them would merge events in an `INSERT ... SELECT`.
+That proved [a wrong guess](bugs/groups-and-sorts-disagreed-with-comparisons.md), except beside all of a table's tags.
 A materialized view stays exact too, since its stored rows serve clients of both protocols.
 
 **The planner.** Ranges, as-of joins and filters under groups look through the cut. `MicrosecondPlansTest` runs 21 queries with and without the rule, and requires the same kinds of scans over the same ranges.

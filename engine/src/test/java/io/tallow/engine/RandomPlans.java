@@ -9,6 +9,7 @@ import static io.tallow.engine.Turbines.TURBINE;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Aggregate.Function;
@@ -131,6 +132,13 @@ final class RandomPlans {
             .toList();
     wanted.addAll(some(columns));
     long limit = random.nextBoolean() ? ScanPlan.RawRows.NO_LIMIT : random.nextInt(40);
+    if (order.size() == 2 && order.getFirst().key().equals(TIME) && limit % 2 == 0) {
+      // The second key then decides between several times, as it does for a PostgreSQL client.
+      var bucket = new Expression.Bucket(TIME, (limit + 1) * Timestamps.SECOND, 0);
+      order =
+          List.of(
+              new ScanPlan.RowOrder(bucket, order.getFirst().descending(), false), order.getLast());
+    }
     return new ScanPlan.RawRows(wanted, order, limit, one(List.of(30, 700, 100_000)));
   }
 

@@ -343,7 +343,7 @@ class RegionModelTest {
     return rows.stream().filter(row -> buckets.contains((Long) row.get(key))).toList();
   }
 
-  /** The first columns are those to order by. */
+  /** The first columns are those to order by, the very first perhaps by its bucket. */
   private static List<List<Object>> topKeys(ScanPlan.RawRows plan, List<List<Object>> rows) {
     Comparator<List<Object>> byKeys = (_, _) -> 0;
     for (int i = 0; i < plan.order().size(); i++) {
@@ -355,7 +355,14 @@ class RegionModelTest {
       byKeys = byKeys.thenComparing(row -> row.get(column), values);
     }
     return rows.stream()
-        .map(row -> row.subList(0, plan.order().size()))
+        .<List<Object>>map(row -> {
+          List<Object> keys = new ArrayList<>(row.subList(0, plan.order().size()));
+          if (!keys.isEmpty()
+              && plan.order().getFirst().key() instanceof Expression.Bucket bucket) {
+            keys.set(0, bucket.floor((Long) keys.getFirst()));
+          }
+          return keys;
+        })
         .sorted(byKeys)
         .limit(plan.limit())
         .toList();

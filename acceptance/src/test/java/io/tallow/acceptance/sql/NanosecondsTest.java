@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -441,6 +442,44 @@ class NanosecondsTest {
     copier().copyIn("COPY t FROM STDIN (FORMAT " + format + ")", new ByteArrayInputStream(rows));
     assertThat(Jdbc.query(connection, "SELECT count(*), min(v) FROM t"))
         .containsExactly(List.of(70_003L, 10L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pagingByTimeAndTagReadsEachRowOnce(boolean newestFirst) throws SQLException {
+    run("CREATE TABLE many (time TIMESTAMPTZ, k BIGINT, n BIGINT, PRIMARY KEY (k, time))");
+    // Each minute has twenty rows within four microseconds, in another order than their tags.
+    run(
+        """
+        INSERT INTO many
+        SELECT (to_char(to_timestamp(60 * m), 'YYYY-MM-DD HH24:MI:SS.') || lpad((170 * i)::text, 9, '0'))::timestamptz,
+               (7 * i + m) % 20, 20 * m + i
+        FROM generate_series(0, 14) m, generate_series(0, 19) i\
+        """);
+    String order = newestFirst ? "time DESC, k DESC" : "time, k";
+    List<Object> seen = new ArrayList<>();
+    String after = "true";
+    for (int page = 0; page < 300 / 13 + 1; page++) {
+      String query =
+          "SELECT n, date_trunc('microsecond', time)::text, k FROM many WHERE %s ORDER BY %s LIMIT 13";
+      for (List<Object> row : Jdbc.query(connection, query.formatted(after, order))) {
+        seen.add(row.getFirst());
+        after =
+            "(time, k) %s ('%s', %s)".formatted(newestFirst ? "<" : ">", row.get(1), row.get(2));
+      }
+    }
+    assertThat(seen).hasSize(300).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aCorrectionNeverTakesTwoEventsForOneGroup() throws SQLException {
+    run("CREATE TABLE log (id BIGINT PRIMARY KEY, at TIMESTAMPTZ)");
+    run(
+        "INSERT INTO log VALUES (1, '2026-01-05 10:00:00.0000001Z'), (2, '2026-01-05 10:00:00.0000009Z')");
+    assertThatThrownBy(
+            () -> run("DELETE FROM log WHERE id NOT IN (SELECT min(id) FROM log GROUP BY at)"))
+        .hasMessageContaining("differ only in nanoseconds");
+    assertThat(Jdbc.query(connection, "SELECT id FROM log")).hasSize(2);
   }
 
   @Test

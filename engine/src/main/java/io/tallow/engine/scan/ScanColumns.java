@@ -112,6 +112,14 @@ final class ScanColumns {
     return expression instanceof Expression.Column column && column.id() == timeId();
   }
 
+  /** For how many nanoseconds a key that is the time, or a bucket of it, stays the same; else 0. */
+  long stepOf(Expression key) {
+    if (key instanceof Expression.Bucket bucket && isTime(bucket.input())) {
+      return bucket.width();
+    }
+    return isTime(key) ? 1 : 0;
+  }
+
   int timeId() {
     return plan.table().timeColumnId();
   }
@@ -190,7 +198,7 @@ final class ScanColumns {
       return Cutter.Order.OLDEST_FIRST;
     }
     ScanPlan.RowOrder first = rows.order().getFirst();
-    if (!isTime(first.key())) {
+    if (stepOf(first.key()) == 0) {
       return Cutter.Order.BY_KEY;
     }
     return first.descending() ? Cutter.Order.NEWEST_FIRST : Cutter.Order.OLDEST_FIRST;

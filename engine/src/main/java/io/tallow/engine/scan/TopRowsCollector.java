@@ -24,7 +24,10 @@ final class TopRowsCollector extends SeriesCollector {
 
   private final ScanPlan.RawRows plan;
   private final List<ScanPlan.RowOrder> order;
-  private final boolean byTime;
+
+  /** See {@link ScanColumns#stepOf}. */
+  private final long step;
+
   private final boolean descending;
   private final int limit;
   private RowBuffer candidates;
@@ -38,7 +41,7 @@ final class TopRowsCollector extends SeriesCollector {
     super(columns, memory);
     this.plan = plan;
     order = plan.order();
-    byTime = columns.isTime(order.getFirst().key());
+    step = columns.stepOf(order.getFirst().key());
     descending = order.getFirst().descending();
     limit = (int) plan.limit();
     candidates = new RowBuffer(plan.columns());
@@ -68,11 +71,13 @@ final class TopRowsCollector extends SeriesCollector {
   }
 
   private long earliestWanted() {
-    return byTime && descending && keysToBeat != null ? timeOf(keysToBeat) : Long.MIN_VALUE;
+    return step > 0 && descending && keysToBeat != null ? timeOf(keysToBeat) : Long.MIN_VALUE;
   }
 
   private long latestWanted() {
-    return byTime && !descending && keysToBeat != null ? timeOf(keysToBeat) : Long.MAX_VALUE;
+    return step > 0 && !descending && keysToBeat != null
+        ? Math.min(timeOf(keysToBeat), Long.MAX_VALUE - (step - 1)) + (step - 1)
+        : Long.MAX_VALUE;
   }
 
   private static long timeOf(Vector[] keys) {
@@ -88,7 +93,10 @@ final class TopRowsCollector extends SeriesCollector {
   private void add(Rows rows) {
     Vector[] keys = forEachKey(key -> Evaluator.evaluate(order.get(key).key(), rows));
     // A window is in order of time, so by time its best rows are at one end.
-    int count = byTime ? Math.min(limit, rows.size()) : rows.size();
+    int count = step > 0 ? Math.min(limit, rows.size()) : rows.size();
+    while (count < rows.size() && tiesWithNext(keys[0], count)) {
+      count++;
+    }
     int from = descending ? rows.size() - count : 0;
     IntArrayList better = new IntArrayList();
     for (int row = from; row < from + count; row++) {
@@ -103,6 +111,13 @@ final class TopRowsCollector extends SeriesCollector {
       cutToLimit();
     }
     account();
+  }
+
+  /** Whether the last of so many best rows shares its bucket with the next. */
+  private boolean tiesWithNext(Vector buckets, int count) {
+    long[] starts = ((Vector.Longs) buckets).values();
+    int later = descending ? buckets.size() - count : count;
+    return starts[later] == starts[later - 1];
   }
 
   private void keep(Rows rows, Vector[] keys, int[] chosen) {

@@ -68,12 +68,13 @@ final class WideningScan {
   }
 
   private static @Nullable WideningScan of(ScanPlan plan) {
-    if (plan.output() instanceof ScanPlan.RawRows rows
-        && !rows.orderToCutBy().isEmpty()
-        && rows.order().getFirst()
-            instanceof ScanPlan.RowOrder(Expression.Column key, boolean newest, _)
-        && key.id() == plan.table().timeColumnId()) {
-      return new WideningScan(plan, newest, rows.limit(), null);
+    if (plan.output() instanceof ScanPlan.RawRows rows && !rows.orderToCutBy().isEmpty()) {
+      ScanPlan.RowOrder first = rows.order().getFirst();
+      Expression.Bucket bucket = first.key() instanceof Expression.Bucket given ? given : null;
+      return (bucket == null ? first.key() : bucket.input()) instanceof Expression.Column key
+              && key.id() == plan.table().timeColumnId()
+          ? new WideningScan(plan, first.descending(), rows.limit(), bucket)
+          : null;
     }
     if (plan.output() instanceof ScanPlan.Groups groups
         && groups.firstBuckets()

@@ -32,7 +32,7 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
           case Node.Filter filter -> !filter.conditions().stream().allMatch(this::onlyNames);
           case Node.Compute compute -> usesResult(List.copyOf(compute.values().values()));
           case Node.Join join -> mayGainByExpiry(join);
-          case Node.Group distinct when distinct.reductions().isEmpty() -> false;
+          case Node.Group distinct when distinct.isDistinct() -> false;
           // Over one table they only pick among its values. Over more they can compare, as EXCEPT
           // does.
           case Node.Group _, Node.Top _, Node.Window _ ->
@@ -84,7 +84,7 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
                 && (node instanceof Node.Top
                     || node instanceof Node.Window
                     || node instanceof Node.Shared
-                    || (node instanceof Node.Group group && !group.reductions().isEmpty())));
+                    || (node instanceof Node.Group group && !group.isDistinct())));
   }
 
   private boolean onlyNames(Expression condition) {

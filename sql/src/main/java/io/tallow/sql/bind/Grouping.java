@@ -196,7 +196,7 @@ final class Grouping {
               : reduction);
     });
     var group = new Node.Group(gaps.restrict(rows, conditions), keyValues, reduced);
-    GroupingSets all = sets.size() > 1 ? new GroupingSets(scope.ids(), sets) : null;
+    GroupingSets all = sets.size() > 1 ? new GroupingSets(scope, sets) : null;
     if (all != null && gaps.isUsed()) {
       throw Errors.unsupported("time_bucket_gapfill() with grouping sets");
     }
@@ -204,7 +204,13 @@ final class Grouping {
       List<Column> columns = asked.stream().map(this::keyOf).toList();
       replacements.put(column, all == null ? Constant.of(column.type(), 0) : all.bitsOf(columns));
     });
-    return all == null ? group : all.plan(group, replacements);
+    if (all != null) {
+      return all.plan(group, replacements);
+    }
+    // These two take their time only in buckets, and must find it among the keys.
+    return gaps.isUsed() || !Nodes.timeWeightedAt(group).isEmpty()
+        ? group
+        : new MicrosecondKeys(scope, group.input()).grouped(keyValues, reduced);
   }
 
   private Column keyOf(Expression asked) {

@@ -29,14 +29,16 @@ import java.util.stream.IntStream;
  * Each row is repeated for each set, with the keys that the set lacks turned to null.
  */
 final class GroupingSets {
+  private final Scope scope;
   private final ColumnIds ids;
   private final List<Set<Column>> sets;
   private final Column setOfRow;
   private final Column setOfGroup;
   private final Column emptySet;
 
-  GroupingSets(ColumnIds ids, List<Set<Column>> sets) {
-    this.ids = ids;
+  GroupingSets(Scope scope, List<Set<Column>> sets) {
+    this.scope = scope;
+    this.ids = scope.ids();
     this.sets = sets;
     this.setOfRow = ids.next(ValueType.BIGINT);
     this.setOfGroup = ids.next(ValueType.BIGINT);
@@ -57,7 +59,7 @@ final class GroupingSets {
     Node groups =
         group.reductions().values().stream().anyMatch(Reduction.TimeWeighted.class::isInstance)
             ? oneAfterAnother(group)
-            : new Node.Group(repeated, keys, group.reductions());
+            : new MicrosecondKeys(scope, repeated).grouped(keys, group.reductions());
     if (sets.stream().noneMatch(Set::isEmpty)) {
       return groups;
     }

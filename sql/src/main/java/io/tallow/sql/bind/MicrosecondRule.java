@@ -36,7 +36,7 @@ record MicrosecondRule(Context context, ColumnIds ids) {
   }
 
   /** A materialized view's rows are computed once for all clients, so its query stays exact. */
-  private boolean covers(Expression value) {
+  boolean covers(Expression value) {
     ViewBinder view = context.view();
     return value.type().element().isTimestamp()
         && context.traits().readsMicroseconds()
@@ -44,7 +44,7 @@ record MicrosecondRule(Context context, ColumnIds ids) {
   }
 
   /** Whether this value is matched by its microsecond. The statement notes that. */
-  private boolean widens(Expression value) {
+  boolean widens(Expression value) {
     return widens(value, false);
   }
 

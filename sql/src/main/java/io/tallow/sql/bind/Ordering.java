@@ -29,11 +29,17 @@ record Ordering(Scope scope, Query query, List<RowOrder> order) {
     long offset = count(query.offset(), "OFFSET", 0);
     long limit = count(query.limit(), "LIMIT", Node.NO_LIMIT);
     Node rows = distinctOn.isEmpty() ? input : firstOfEach(input, distinctOn);
+    // The latest row for each outer row is the latest to the nanosecond, as with DISTINCT ON.
+    boolean isFirstOfEach =
+        !distinctOn.isEmpty()
+            || (limit == 1 && Nodes.referenced(input).stream().anyMatch(scope::isOuter));
+    List<RowOrder> keys = isFirstOfEach ? order : new MicrosecondKeys(scope, input).order(order);
     if (query.withTies() && limit != Node.NO_LIMIT) {
-      long reach = new Node.Top(rows, order, 0, offset, limit).reach();
-      return new Node.Top(ranked(rows, reach), order, 0, offset, limit == 0 ? 0 : Node.NO_LIMIT);
+      long reach = new Node.Top(rows, keys, 0, offset, limit).reach();
+      return new Node.Top(
+          ranked(rows, keys, reach), keys, 0, offset, limit == 0 ? 0 : Node.NO_LIMIT);
     }
-    List<RowOrder> unsorted = distinctOn.isEmpty() ? order : List.of();
+    List<RowOrder> unsorted = distinctOn.isEmpty() ? keys : List.of();
     return unsorted.isEmpty() && offset == 0 && limit == Node.NO_LIMIT
         ? rows
         : new Node.Top(rows, unsorted, 0, offset, limit);
@@ -50,17 +56,19 @@ record Ordering(Scope scope, Query query, List<RowOrder> order) {
       throw Errors.syntax("SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
     }
     List<RowOrder> keys = Expressions.concat(order, Expressions.ascending(List.copyOf(missing)));
-    return new Node.Top(input, keys, leading + missing.size(), 0, 1);
+    int partitionKeys = leading + missing.size();
+    return new Node.Top(
+        input, new MicrosecondKeys(scope, input).order(keys, partitionKeys), partitionKeys, 0, 1);
   }
 
   /** The rows whose rank is within reach. */
-  private Node ranked(Node input, long reach) {
+  private Node ranked(Node input, List<RowOrder> keys, long reach) {
     Column rank = scope.ids().next(ValueType.BIGINT);
     var call = new WindowCall(WindowFunction.Kind.RANK, List.of(), false, null, Frame.ALL);
     Expression within =
         Expressions.test(Operation.LESS_OR_EQUAL, rank, Constant.of(ValueType.BIGINT, reach));
     return Nodes.where(
-        new Node.Window(input, List.of(), order, Map.of(rank, call)), List.of(within));
+        new Node.Window(input, List.of(), keys, Map.of(rank, call)), List.of(within));
   }
 
   private long count(@Nullable Syntax syntax, String clause, long absent) {

@@ -183,7 +183,7 @@ final class SelectBinder {
       Column key = columns.computeIfAbsent(value, _ -> scope.ids().next(value.type()));
       keys.put(key, over.apply(value));
     }
-    node = new Node.Group(node, keys, Map.of());
+    node = new MicrosecondKeys(scope, node).grouped(keys, Map.of());
     over = value -> requireNonNull(columns.get(value));
   }
 }

@@ -61,7 +61,8 @@ final class Windows {
     Window.Spelled window = spelledOut(written.window());
     Sorting sorting =
         new Sorting(
-            window.partitionBy().stream().map(binder::bind).toList(),
+            new MicrosecondKeys(scope, scope.relation().node())
+                .partition(window.partitionBy().stream().map(binder::bind).toList()),
             window.orderBy().stream()
                 .map(key ->
                     new RowOrder(binder.bind(key.value()), key.descending(), key.nullsFirst()))

@@ -75,7 +75,7 @@ record Facts(@Nullable ColumnRole origin, @Nullable Set<Constant> values, TimeRa
           passed(top.input(), value);
       case Node.Top top -> passed(top.input(), value).reachedIf(isAmong(top.partition(), value));
       case Node.Window window ->
-          passed(window.input(), value).reachedIf(window.partition().contains(value));
+          passed(window.input(), value).reachedIf(isAmong(window.partition(), value));
       case Node.Compute compute -> passed(compute.input(), value);
       case Node.Expand expand -> passed(expand.input(), value);
       case Node.Join join ->

@@ -88,6 +88,17 @@ final class Filters {
         each ->
             Microseconds.followsFrom(Expressions.replace(each, repeated), group.keys().values());
     Predicate<Expression> passes = readsOnly(repeated::containsKey).and(keepsGroupsWhole);
+    return through(group, withWholeBounds(conditions, passes), passes, repeated);
+  }
+
+  private static Node throughPartitions(
+      Node step, List<Expression> partition, List<Expression> conditions) {
+    Predicate<Expression> passes = each -> Microseconds.followsFrom(each, partition);
+    return through(step, withWholeBounds(conditions, passes), passes, Map.of());
+  }
+
+  private static List<Expression> withWholeBounds(
+      List<Expression> conditions, Predicate<Expression> passes) {
     List<Expression> all = new ArrayList<>(conditions);
     for (Expression condition : conditions) {
       if (!passes.test(condition)) {
@@ -95,15 +106,14 @@ final class Filters {
         Microseconds.wholeBounds(condition).stream().filter(passes).forEach(all::add);
       }
     }
-    return through(group, all, passes, repeated);
+    return all;
   }
 
   private static Node top(Node.Top top, List<Expression> conditions) {
     if (top.offset() == 0 && top.count() == Node.NO_LIMIT) {
       return through(top, conditions, _ -> true);
     }
-    Node filtered =
-        through(top, conditions, each -> Microseconds.followsFrom(each, top.partition()), Map.of());
+    Node filtered = throughPartitions(top, top.partition(), conditions);
     return filtered instanceof Node.Top alone ? cutEarly(alone) : filtered;
   }
 
@@ -120,7 +130,7 @@ final class Filters {
   private static Node window(Node.Window window, List<Expression> conditions) {
     Node firstRows = firstRows(window, conditions);
     return firstRows == null
-        ? through(window, conditions, window.partition()::contains)
+        ? throughPartitions(window, window.partition(), conditions)
         : push(firstRows, conditions);
   }
 

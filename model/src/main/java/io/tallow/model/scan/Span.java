@@ -13,6 +13,12 @@ import io.tallow.model.expression.Vector;
 public record Span(
     long firstTime, long firstValue, long lastTime, long lastValue, double amount, long covered) {
 
+  /**
+   * The value of a sample at which its series ends, until another sample starts it again. It is a
+   * NaN that no arithmetic gives.
+   */
+  public static final long END = 0x7ff8_0000_454e_4421L;
+
   public static Span ofSample(long time, Vector values, int row) {
     long bits =
         values instanceof Vector.Doubles doubles
@@ -28,9 +34,13 @@ public record Span(
 
   /**
    * For how many nanoseconds a sample's value runs towards a later time, as an unsigned number.
-   * Across a gap that is too long, a held value runs for the longest gap, and a line not at all.
+   * Across a gap that is too long, a held value runs for the longest gap, and a line not at all. A
+   * held value runs up to an {@link #END}, but a line stops at the sample before it.
    */
-  public static long covered(Aggregate of, long time, long nextTime) {
+  public static long covered(Aggregate of, long time, long value, long nextTime, long next) {
+    if (isEnd(of, value) || (isEnd(of, next) && of.function() != Aggregate.Function.HELD_SPAN)) {
+      return 0;
+    }
     long gap = nextTime - time;
     if (of.maxGap() == 0 || (gap >= 0 && gap <= of.maxGap())) {
       return gap;
@@ -38,10 +48,15 @@ public record Span(
     return of.function() == Aggregate.Function.HELD_SPAN ? of.maxGap() : 0;
   }
 
+  /** A counter has no ends, and may be an integer with the same bits. */
+  public static boolean isEnd(Aggregate of, long value) {
+    return value == END && of.function() != Aggregate.Function.COUNTER_SPAN;
+  }
+
   /** The amount between two neighbouring samples, of whose distance so much is covered. */
   public static double between(Aggregate of, long covered, long value, long next) {
     return switch (of.function()) {
-      case HELD_SPAN -> unsigned(covered) * Accumulator.toDouble(value);
+      case HELD_SPAN -> value == END ? 0 : unsigned(covered) * Accumulator.toDouble(value);
       // Nothing times an infinite value would be NaN.
       case LINEAR_SPAN ->
           covered == 0

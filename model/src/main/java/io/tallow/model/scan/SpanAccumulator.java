@@ -30,7 +30,7 @@ final class SpanAccumulator extends Accumulator {
     double amount = 0;
     long covered = 0;
     for (int i = from + 1; i < to; i++) {
-      long step = Span.covered(aggregate, times[i - 1], times[i]);
+      long step = Span.covered(aggregate, times[i - 1], values[i - 1], times[i], values[i]);
       amount += Span.between(aggregate, step, values[i - 1], values[i]);
       covered += step;
     }
@@ -79,7 +79,13 @@ final class SpanAccumulator extends Accumulator {
     } else if (next.firstTime() <= cells[at + LAST_TIME]) {
       throw new IllegalStateException("the parts of a series came out of order");
     } else {
-      long step = Span.covered(aggregate, cells[at + LAST_TIME], next.firstTime());
+      long step =
+          Span.covered(
+              aggregate,
+              cells[at + LAST_TIME],
+              cells[at + LAST_VALUE],
+              next.firstTime(),
+              next.firstValue());
       amount +=
           toDouble(cells[at + AMOUNT])
               + Span.between(aggregate, step, cells[at + LAST_VALUE], next.firstValue());

@@ -107,13 +107,14 @@ public final class Weigher {
         amount += Span.between(of, 0, before.lastValue(), span.firstValue());
       }
     }
-    if (range.contains(span.firstTime())) {
+    long sample = Span.isEnd(of, span.firstValue()) ? span.lastValue() : span.firstValue();
+    if (range.contains(span.firstTime()) && (span.covered() != 0 || !Span.isEnd(of, sample))) {
       put(
           measure,
           rowOf(source, bucketOf(span.firstTime())),
           amount,
           Span.unsigned(span.covered()),
-          Accumulator.toDouble(span.firstValue()));
+          Accumulator.toDouble(sample));
     }
     previous[measure] = span;
     previousSource[measure] = source;
@@ -134,10 +135,14 @@ public final class Weigher {
   private void fill(int measure, Span span, long until, long endValue, boolean includesEnd) {
     Aggregate of = measures.get(measure);
     Aggregate.Function function = of.function();
+    if (Span.isEnd(of, span.lastValue())) {
+      return;
+    }
     long end =
         until < span.lastTime()
             ? until
-            : span.lastTime() + Span.covered(of, span.lastTime(), until);
+            : span.lastTime()
+                + Span.covered(of, span.lastTime(), span.lastValue(), until, endValue);
     long last = Math.min(includesEnd && end == until ? end : end - 1, range.last());
     if (last < range.first() || end == Long.MIN_VALUE) {
       return;

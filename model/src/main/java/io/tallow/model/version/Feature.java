@@ -38,6 +38,9 @@ public enum Feature {
   /** Time-weighted aggregates take a longest gap, and can give the time that counted. */
   GAPS(6),
 
+  /** Time-weighted aggregates end a series at Prometheus's stale marker. */
+  SERIES_ENDS(7),
+
   /** The catalog holds alerts. */
   ALERTS(6),
 

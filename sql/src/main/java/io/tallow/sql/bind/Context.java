@@ -3,6 +3,7 @@ package io.tallow.sql.bind;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.version.Feature;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Description;
 import io.tallow.sql.api.ResultColumn;
@@ -165,10 +166,19 @@ public final class Context {
 
   /** What binding and planning may read of the session, without ruling out a template. */
   public record Traits(
-      ZoneId zone, boolean readsMicroseconds, boolean sendsNewSteps, boolean describing) {}
+      ZoneId zone,
+      boolean readsMicroseconds,
+      boolean sendsNewSteps,
+      boolean endsSeries,
+      boolean describing) {}
 
   public Traits traits() {
-    return new Traits(zone(), session.readsMicroseconds(), sendsNewSteps(), describing);
+    return new Traits(
+        zone(),
+        session.readsMicroseconds(),
+        sendsNewSteps(),
+        session.backend().isOn(Feature.SERIES_ENDS),
+        describing);
   }
 
   private void noteParticular() {

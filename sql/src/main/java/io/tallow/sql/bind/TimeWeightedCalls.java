@@ -144,6 +144,7 @@ final class TimeWeightedCalls {
             maxGap(),
             gives,
             arguments.binder().context().startTime(),
-            false));
+            false,
+            arguments.binder().context().traits().endsSeries()));
   }
 }

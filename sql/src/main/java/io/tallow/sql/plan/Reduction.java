@@ -89,6 +89,7 @@ public sealed interface Reduction {
    * @param span says how the value runs between its samples
    * @param maxGap see {@link Aggregate#maxGap}
    * @param fillsGaps whether buckets without rows are wanted too
+   * @param mayEnd whether a stale marker ends a series, which older storage nodes cannot do
    */
   record TimeWeighted(
       List<Expression> inputs,
@@ -96,7 +97,8 @@ public sealed interface Reduction {
       long maxGap,
       Gives gives,
       long now,
-      boolean fillsGaps)
+      boolean fillsGaps,
+      boolean mayEnd)
       implements Reduction {
     /** What the aggregate makes of its spans. */
     public enum Gives {
@@ -125,11 +127,11 @@ public sealed interface Reduction {
     }
 
     public TimeWeighted at(long otherNow) {
-      return new TimeWeighted(inputs, span, maxGap, gives, otherNow, fillsGaps);
+      return new TimeWeighted(inputs, span, maxGap, gives, otherNow, fillsGaps, mayEnd);
     }
 
     public TimeWeighted fillingGaps() {
-      return new TimeWeighted(inputs, span, maxGap, gives, now, true);
+      return new TimeWeighted(inputs, span, maxGap, gives, now, true, mayEnd);
     }
 
     @Override
@@ -139,7 +141,7 @@ public sealed interface Reduction {
 
     @Override
     public TimeWeighted withInputs(List<Expression> others) {
-      return new TimeWeighted(others, span, maxGap, gives, now, fillsGaps);
+      return new TimeWeighted(others, span, maxGap, gives, now, fillsGaps, mayEnd);
     }
   }
 

@@ -25,6 +25,7 @@ import io.tallow.sql.syntax.Errors;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -150,7 +151,9 @@ final class WeighedRows {
     for (int row = 1; row < rows.size(); row++) {
       Span next = Span.ofSample(times[row], sorted.column(0), row);
       if (Arrays.binarySearch(starts, row) < 0) {
-        long covered = Span.covered(measure, before.lastTime(), times[row]);
+        long covered =
+            Span.covered(
+                measure, before.lastTime(), before.lastValue(), times[row], next.firstValue());
         amount += Span.between(measure, covered, before.lastValue(), next.firstValue());
         nanos += Span.unsigned(covered);
       }
@@ -160,14 +163,14 @@ final class WeighedRows {
       case AMOUNT -> result.addDouble(amount);
       case NANOS -> result.addDouble(nanos);
       case MEAN -> {
-        if (nanos > 0) {
-          result.addDouble(amount / nanos);
-        } else if (reduction.takesInstants()) {
-          double[] values = ((Vector.Doubles) sorted.column(0)).values();
-          result.addDouble(Arrays.stream(values, 0, rows.size()).average().orElseThrow());
-        } else {
-          result.addNull();
-        }
+        OptionalDouble mean =
+            nanos > 0
+                ? OptionalDouble.of(amount / nanos)
+                : Arrays.stream(((Vector.Doubles) sorted.column(0)).values(), 0, rows.size())
+                    .filter(value ->
+                        reduction.takesInstants() && Double.doubleToRawLongBits(value) != Span.END)
+                    .average();
+        mean.ifPresentOrElse(result::addDouble, result::addNull);
       }
     }
   }

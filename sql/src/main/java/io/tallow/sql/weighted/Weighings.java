@@ -93,7 +93,7 @@ public final class Weighings {
           Node stored = new StoredInstants(ids).weighedIn(plain);
           return stored instanceof Node.Group group
               ? new Weighings(ids, group).weighed(isDraft)
-              : withSeries((Node.Window) stored, ids);
+              : withSeries((Node.Window) StaleMarkers.endingSeriesIn(stored), ids);
         };
     Node step = isNeededAt(node) ? UncutComparisons.around(inPlainForm(node), ids, weigh) : node;
     return Nodes.mapInputs(step, input -> resolve(input, ids, isDraft));
@@ -167,7 +167,14 @@ public final class Weighings {
     List<Node.Edge> edges = range.edges().stream().map(this::edgeOf).toList();
     List<Node.Edge> ends = ends();
     var whole =
-        new Node.Weigh(samples, series.outputs(), edges, ends, bucket, keys, group.reductions());
+        new Node.Weigh(
+            samples,
+            series.outputs(),
+            edges,
+            ends,
+            bucket,
+            keys,
+            ((Node.Group) StaleMarkers.endingSeriesIn(group)).reductions());
     if (range.isOnTop() || (whole.others().isEmpty() && !range.hasOuterJoin())) {
       return whole;
     }

@@ -1,0 +1,69 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Time-weighted aggregates count no time between a stale marker and the series' next sample. */
+final class StaleMarkersTest extends SqlStage {
+  private static final String RANGE = "time >= to_timestamp(0) AND time < to_timestamp(100)";
+
+  @Test
+  void aMarkerEndsItsSeries() {
+    // A fault is sampled from 0 to 20, ends at 25, returns from 60 to 70, and ends at 75.
+    run(
+        "CREATE TABLE state (time TIMESTAMPTZ, name TEXT, value DOUBLE PRECISION, PRIMARY KEY (name, time))",
+        "CREATE TABLE meter (time TIMESTAMPTZ, name TEXT, kw DOUBLE PRECISION, PRIMARY KEY (name, time))",
+        """
+        INSERT INTO state SELECT to_timestamp(s), name, v FROM (VALUES
+          (0, 'fault', 2), (10, 'fault', 2), (20, 'fault', 2), (25, 'fault', NULL),
+          (60, 'fault', 2), (70, 'fault', 2), (75, 'fault', NULL),
+          (-50, 'gone', 2), (-40, 'gone', NULL)) r (s, name, v)\
+        """,
+        "INSERT INTO meter SELECT * FROM state");
+    Map<String, String> answers = new LinkedHashMap<>();
+    answers.put("HELD, integral(value, time)::int FROM SOURCE WHERE RANGE", "[[80, 60]]");
+    answers.put("name, HELD FROM SOURCE WHERE RANGE GROUP BY 1", "[[fault, 80]]");
+    answers.put(
+        "extract(epoch FROM duration_where(value = 2, time))::int, extract(epoch FROM coverage(value, time, 'locf'))::int FROM SOURCE WHERE RANGE",
+        "[[40, 40]]");
+    answers.put(
+        "HELD, time_weighted_avg(value, time, 'locf')::int FROM SOURCE WHERE RANGE GROUP BY time_bucket_gapfill('25 s', time) ORDER BY time_bucket_gapfill('25 s', time)",
+        "[[50, 2], [null, null], [30, 2], [null, null]]");
+    answers.put(
+        "HELD FROM SOURCE WHERE time >= to_timestamp(22) AND time < to_timestamp(62)", "[[10]]");
+    answers.put(
+        "HELD FROM SOURCE WHERE time >= to_timestamp(30) AND time < to_timestamp(50)", "[[null]]");
+    answers.put(
+        "DISTINCT (integral(value, time, INTERVAL '1 s', 'locf') OVER ())::int FROM SOURCE WHERE RANGE",
+        "[[80]]");
+    answers.put("HELD FROM SOURCE WHERE RANGE AND value IS NOT NULL AND name = 'fault'", "[[200]]");
+    answers.put(
+        "integral(coalesce(value, 1), time, INTERVAL '1 s', 'locf')::int FROM SOURCE WHERE RANGE",
+        "[[240]]");
+    answers.forEach((query, answer) -> {
+      for (String source :
+          new String[] {
+            "state",
+            "state JOIN (VALUES ('fault'), ('gone')) v (name) USING (name)",
+            "(SELECT * FROM state UNION SELECT * FROM state) u"
+          }) {
+        assertThat(rows(spelled(query).replace("SOURCE", source)))
+            .as("%s of %s", query, source)
+            .hasToString(answer);
+      }
+    });
+    // Any other null is only a missing sample.
+    assertThat(rows(spelled("HELD FROM meter WHERE RANGE").replace("value", "kw")))
+        .hasToString("[[400]]");
+  }
+
+  private static String spelled(String query) {
+    return "SELECT "
+        + query
+            .replace("HELD", "integral(value, time, INTERVAL '1 s', 'locf')::int")
+            .replace("RANGE", RANGE);
+  }
+}

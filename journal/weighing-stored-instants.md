@@ -20,3 +20,4 @@ So `Shift` evaluates the shown time at each quarter of an hour within eight days
 
 **The laws.** `WeighingLawsTest` draws zones, shifts, sources and buckets around a change of clocks, with the present inside the range. It requires the plain query's answer, also beside another aggregate and from two adjacent ranges.
 It found two shapes that my first version refused: a `UNION` that gives both the stored and the shown time, and a fixed shift on the right of a `LEFT JOIN`.
+Trying shapes by hand then showed that any other function of a local time, such as `coalesce` or `::timestamp(0)`, was still weighed by its readings. Those are refused.

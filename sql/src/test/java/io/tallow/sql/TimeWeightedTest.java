@@ -156,6 +156,7 @@ class TimeWeightedTest {
           SELECT AREA FROM (SELECT LOCAL AS t, power FROM fleet) s GROUP BY time_bucket_gapfill('12 hours', t, '2025-03-30', '2025-03-31') @ 11 12
           SELECT max(area), max(t) FROM (SELECT t, AREA OVER () AS area FROM (SELECT DISTINCT LOCAL AS t, power FROM fleet) s WHERE DAY) w @ 22|2025-03-30_23:00:00
           SELECT (SELECT AREA FROM (SELECT LOCAL AS t, power FROM fleet) s WHERE t >= d AND t < d + INTERVAL '1 day') FROM (VALUES (TIMESTAMP '2025-03-29'), ('2025-03-30')) v (d) ORDER BY d @ 24 23
+          SELECT AREA FROM (SELECT time_bucket('1 month', time, 'Europe/Paris', '2025-01-28') AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE t >= '2025-03-29 23:00Z' AND t < '2025-03-30 22:00Z' @ 23
           SELECT AREA FROM (SELECT time - INTERVAL '1 month' AS t, power FROM fleet) s WHERE t >= '2025-02-27' AND t < '2025-03-01' @ 120
           SELECT AREA FROM (SELECT d AT TIME ZONE 'Europe/Paris' AS t, 1 AS power FROM (VALUES (TIMESTAMP '2025-03-30')) v (d)) s WHERE t < '2025-03-30 22:00Z' @ 23
           """)
@@ -302,6 +303,8 @@ class TimeWeightedTest {
           SELECT integral(power, time), integral(power * price, time) FROM fleet JOIN (VALUES (TIMESTAMPTZ '2024-07-01 09:00Z', 2), ('2024-07-01 11:00Z', 3)) p (hour, price) ON hour = date_trunc('hour', time) WHERE time < now() @ looked up by time
           SELECT integral(n, t), integral(power, t) FROM (SELECT time_bucket('1 hour', time) AS t, power, count(*) AS n FROM fleet GROUP BY 1, 2) s @ group by that key
           SELECT integral(power, time) FROM (SELECT * FROM fleet WHERE time < (SELECT min(time) FROM fleet) UNION ALL SELECT * FROM fleet WHERE time < (SELECT max(time) FROM fleet)) u @ each branch
+          SELECT integral(power, (time AT TIME ZONE 'Europe/Paris')::timestamp(0)) FROM fleet @ the stored time
+          SELECT integral(power, coalesce(t, now())) FROM (SELECT DISTINCT time + INTERVAL '1 month' AS t, power FROM fleet) s @ the stored time
           SELECT integral(power, time AT TIME ZONE farm) FROM fleet @ the stored time
           SELECT integral(power, t) FROM (SELECT time AS t, power FROM fleet UNION ALL SELECT time + INTERVAL '1 year', power FROM fleet) u @ the stored time
           SELECT integral(power, t) FROM (SELECT time AT TIME ZONE 'Europe/Paris' AS t, power FROM fleet) s WHERE t < '2023-10-29 02:30' @ comes twice

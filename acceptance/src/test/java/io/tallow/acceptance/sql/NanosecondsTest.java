@@ -461,8 +461,9 @@ class NanosecondsTest {
     String after = "true";
     for (int page = 0; page < 300 / 13 + 1; page++) {
       String query =
-          "SELECT n, date_trunc('microsecond', time)::text, k FROM many WHERE %s ORDER BY %s LIMIT 13";
-      for (List<Object> row : Jdbc.query(connection, query.formatted(after, order))) {
+          "SELECT n, date_trunc('microsecond', time)::text, k FROM many WHERE %s ORDER BY %s LIMIT 13"
+              .formatted(after, order);
+      for (List<Object> row : Jdbc.query(connection, query)) {
         seen.add(row.getFirst());
         after =
             "(time, k) %s ('%s', %s)".formatted(newestFirst ? "<" : ">", row.get(1), row.get(2));

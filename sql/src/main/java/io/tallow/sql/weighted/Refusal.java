@@ -31,8 +31,8 @@ enum Refusal {
       "needs its time from one column, and not from a window function or a recursive or random WITH"
           + " query: store those rows in a table first"),
   UNCLEAR_SHIFT(
-      "cannot find the stored time behind a zone that varies, a UNION of different zones or shifts,"
-          + " or a bucket of a time that is shifted by days or months: give it the stored time"),
+      "cannot undo a zone or a shift that varies by row or branch, or lies under another function:"
+          + " give it the stored time"),
   BROKEN_RANGE(
       "cannot end its range at a reading that comes twice, as when the clocks go back or a shift by"
           + " months merges days: write the range with the stored time"),

@@ -36,10 +36,10 @@ final class StaleMarkers {
     Set<Column> times = Nodes.withSources(TimeTests.timesIn(aggregate.time()), rows);
     for (Column column : Expressions.columns(List.of(value))) {
       if (showsMarkers(rows, column, times)) {
-        Expression end =
-            Expressions.onlyIf(
-                Expressions.test(Operation.IS_NULL, column),
-                Constant.of(ValueType.DOUBLE, Span.END));
+        Expression end = Constant.of(ValueType.DOUBLE, Span.END);
+        if (!value.equals(column)) {
+          end = Expressions.onlyIf(Expressions.test(Operation.IS_NULL, column), end);
+        }
         return aggregate.withInputs(List.of(Expressions.orElse(value, end), aggregate.time()));
       }
     }

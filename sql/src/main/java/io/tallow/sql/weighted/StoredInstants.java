@@ -126,11 +126,18 @@ record StoredInstants(ColumnIds ids) {
           ? Shown.plainly(rows, time)
           : new Shown(inner.rows, inner.instant, inner.shift.then(step), inner.replaced);
     }
-    Refusal.UNCLEAR_SHIFT.throwIf(
-        time instanceof Expression.Call call
-            && call.operation() == Operation.AT_ZONE
-            && call.argument(0).type() == ValueType.TIMESTAMP);
+    Refusal.UNCLEAR_SHIFT.throwIf(time instanceof Expression.Call call && hidesShift(rows, call));
     return Shown.plainly(rows, time);
+  }
+
+  /** Whether a function that is no shift or bucket gives a time whose lengths are not real. */
+  private boolean hidesShift(Node rows, Expression.Call time) {
+    if (time.operation() == Operation.AT_ZONE && time.argument(0).type() == ValueType.TIMESTAMP) {
+      return true;
+    }
+    return time.operation() != Operation.FIRST_AT_LOCAL
+        && time.arguments().stream()
+            .anyMatch(each -> each.type().isTimestamp() && !trace(rows, each).shift.isEven());
   }
 
   private boolean isBucketOf(Expression part, Expression time) {

@@ -1,17 +1,23 @@
 package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code -Dtallow.seeds} and {@code -Dtallow.trace} work as in {@link SimulationTest}. */
 final class PeakTest {
+  private static final long[] SLOWEST = {
+    900516, 900192, 900111, 900264, 900228, 900027, 900306, 900207, 900012, 501321, 40503
+  };
+
+  private static final Map<Long, Peak.Outcome> OUTCOMES = new ConcurrentHashMap<>();
+
   @Test
   void calmsDownByItselfAfterAFault() {
     assertThat(SimulationTest.failuresOf(seeds(), seed -> new Peak(seed).run())).isEmpty();
@@ -21,32 +27,33 @@ final class PeakTest {
   @Test
   void calmsDownInTheHardestRunsToo() {
     LongStream hardest = LongStream.of(20000, 20007, 20009, 20019, 20150, 20208, 20210);
-    assertThat(SimulationTest.failuresOf(hardest, seed -> new Peak(seed).run())).isEmpty();
+    assertThat(SimulationTest.failuresOf(hardest, PeakTest::outcomeOf)).isEmpty();
   }
 
-  /**
-   * On cores that are about 80% busy, cold hosts can need over the promised minute. Any change
-   * gives each seed a new run, so which of them show that known issue varies, and it only skips the
-   * test.
-   */
+  /** Cold hosts once needed over a minute in these, on cores that are about 80% busy. */
   @Test
   void calmsDownInTheRunsThatWereSlowest() {
-    LongStream slowest =
-        LongStream.of(
-            900516, 900192, 900111, 900264, 900228, 900027, 900306, 900207, 900012, 501321, 40503);
-    Set<Long> late = new ConcurrentSkipListSet<>();
-    assertThat(
-            SimulationTest.failuresOf(
-                slowest,
-                seed -> {
-                  Peak.Outcome outcome = new Peak(seed).run();
-                  if (outcome.calmAfter() > 60) {
-                    late.add(seed);
-                  }
-                  return outcome;
-                }))
+    assertThat(SimulationTest.failuresOf(LongStream.of(SLOWEST), PeakTest::outcomeOf)).isEmpty();
+  }
+
+  /** Any change gives each seed a new run, so it takes many to fail for certain. */
+  @Test
+  @ExpectedToFail(
+      value = "on cores that are about 80% busy, cold hosts need longer to catch up",
+      withExceptions = AssertionError.class)
+  void calmsDownWithinAMinuteHoweverBusyItIs() {
+    LongStream seeds = LongStream.concat(LongStream.of(SLOWEST), LongStream.of(20208, 20019));
+    assertThat(seeds.parallel().filter(seed -> outcomeOf(seed).calmAfter() > 60).toArray())
+        .as("the seeds that need over a minute")
         .isEmpty();
-    assumeTrue(late.isEmpty(), "as is known, these seeds need over a minute: " + late);
+  }
+
+  /** Two tests judge each of these runs, so that an expected failure hides no other. */
+  private static Peak.Outcome outcomeOf(long seed) {
+    Peak.Outcome known = OUTCOMES.get(seed);
+    Peak.Outcome outcome = known != null ? known : new Peak(seed).run();
+    OUTCOMES.put(seed, outcome);
+    return outcome;
   }
 
   @Test

@@ -102,8 +102,8 @@ final class Restart {
     Layout layout = underLock(release, _ -> folder.read());
     if (!Release.of(layout.node(name).command()).equals(Optional.of(release))) {
       throw new IOException(
-          "`tallow host` cannot read %s, and has started %s from its own release"
-              .formatted(release.jar(), name));
+          "%s runs from another release again: it stopped at once, or `tallow host` cannot read %s"
+              .formatted(name, release.jar()));
     }
     return layout;
   }

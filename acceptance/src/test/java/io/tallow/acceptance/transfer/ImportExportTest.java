@@ -406,18 +406,18 @@ class ImportExportTest {
 
   @Test
   void aNewTablesTtlIsCheckedBeforeAnyRowIsStored() throws IOException {
-    client.execute(null, "CREATE DATABASE brief WITH (ttl = '1 day')");
+    client.execute(null, "CREATE DATABASE aging WITH (ttl = '1 day')");
     Path file = file("aged.csv", "time,x\n" + Instant.now() + ",1\n2020-01-01T00:00:00Z,2\n");
-    var command = new ArrayList<>(List.of("import", file.toString(), "--db=brief"));
+    var command = new ArrayList<>(List.of("import", file.toString(), "--db=aging"));
     command.addAll(List.of("--url=" + client.url(), "--table=strict"));
     assertThatThrownBy(() -> Programs.run(Programs.tallow(command)))
         .hasMessageContaining("--skip-bad-rows");
-    assertThat(client.execute("brief", "SELECT x FROM strict").size()).isZero();
+    assertThat(client.execute("aging", "SELECT x FROM strict").size()).isZero();
 
     command.set(command.size() - 1, "--table=lenient");
     command.add("--skip-bad-rows");
     Programs.run(Programs.tallow(command));
-    assertThat(client.execute("brief", "SELECT x FROM lenient").size()).isOne();
+    assertThat(client.execute("aging", "SELECT x FROM lenient").size()).isOne();
   }
 
   @Test

@@ -76,6 +76,10 @@ final class ArchiveUnderFaultsTest {
             new AdminRequest.StartOperation(
                 new Operation.StartArchive(folder, Duration.ofDays(1).toMillis()), "archive"));
     run.world.runUntil(() -> !checkpoints.isEmpty(), Stage.LIMIT);
+    if (fault != null) {
+      // Amid faults, a run may end no round at all while the clients write.
+      awaitRound(run, checkpoints);
+    }
     run.disturb();
     run.world.runFor(Simulation.FAULTY_TIME);
     // A blackout leaves a gap, so some runs need longer for enough checkpoints amid faults.
@@ -96,7 +100,11 @@ final class ArchiveUnderFaultsTest {
     client.decide(Stage.DATABASE, "DROP DATABASE " + Stage.DATABASE);
     List<Point> chosen = new ArrayList<>(checkpoints);
     Collections.shuffle(chosen, new Random(seed));
-    chosen = CHECKPOINTS == 0 ? chosen : chosen.subList(0, Math.min(CHECKPOINTS, chosen.size()));
+    // A planted fault shows only at some checkpoints, so it must not depend on the draw.
+    chosen =
+        CHECKPOINTS == 0 || fault != null
+            ? chosen
+            : chosen.subList(0, Math.min(CHECKPOINTS, chosen.size()));
     for (Point each : chosen) {
       List<String> names = databasesAt(site, folder, each);
       Failure failure =

@@ -19,13 +19,17 @@ import io.tallow.client.Rows;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 /**
@@ -109,7 +113,15 @@ final class LostSite extends Scenario {
         Run.RECOVERY_LIMIT,
         () -> gateways.execute(null, PROGRESS).integer(0, 1) != 0);
     String history = admin.texts("SELECT history FROM system.archive").getFirst();
+    Pause.until("the fetches", Run.RECOVERY_LIMIT, () -> admin.unfinishedProcedures().isEmpty());
+    loseLargestFile(testbed.dataFolder().resolve("archive/data/histories/" + history + "/files"));
     Set<Long> acknowledged = handOverAmidWrites(gateways, admin);
+    run.expect(
+        !gateways
+            .once(gateways.next(), client -> client.sql(COUNTER, "SELECT n FROM counted"))
+            .call()
+            .succeeded(),
+        "a site that had handed over still answered a query");
     testbed.replaceWithAThirdSite(second);
     awaitNodes(admin, second);
     admin.order("restore?all=true&attach=true&ttl=keep&history=%s&%s".formatted(history, folder));
@@ -131,6 +143,17 @@ final class LostSite extends Scenario {
     return (_, _) ->
         "the archive was at most %d s behind, the second site served after %.1f s, and its hand-over followed %d writes"
             .formatted(watch.mostLag, seconds, acknowledged.size());
+  }
+
+  /** The hand-over must find that, and have it replaced. */
+  private static void loseLargestFile(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      Files.delete(
+          files
+              .filter(file -> Files.isRegularFile(file) && !file.toString().endsWith(".partial"))
+              .max(Comparator.comparingLong(file -> file.toFile().length()))
+              .orElseThrow());
+    }
   }
 
   private static void awaitNodes(Admin admin, List<Node> site) throws IOException {

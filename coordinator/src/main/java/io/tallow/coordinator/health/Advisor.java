@@ -1,9 +1,9 @@
 package io.tallow.coordinator.health;
 
-import io.tallow.coordinator.procedures.HandOverSite;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.Address;
+import io.tallow.wire.ArchiveState;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
@@ -67,7 +67,7 @@ final class Advisor {
       case GATEWAY ->
           new Probe.Advice(
               fitness.shouldStandAside(name)
-                  || HandOverSite.isComplete(state)
+                  || hasHandedOver()
                   || isUnheard(node)
                   || isHeldBack(name)
                   || lagMillis(name) > farBehindFrom,
@@ -82,6 +82,11 @@ final class Advisor {
               ? Probe.Advice.NONE
               : new Probe.Advice(false, forFollowers, List.of());
     };
+  }
+
+  private boolean hasHandedOver() {
+    ArchiveState archive = state.archive();
+    return archive != null && archive.refusesQueries();
   }
 
   /** A node that should stand aside is not delegated, so one advice suits all the others. */

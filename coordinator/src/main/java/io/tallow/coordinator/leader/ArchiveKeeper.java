@@ -1,10 +1,12 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.archive.PointSearch;
 import io.tallow.coordinator.procedures.ArchiveCalls;
-import io.tallow.coordinator.procedures.ArchiveReach;
+import io.tallow.coordinator.procedures.ArchiveFacts;
 import io.tallow.coordinator.procedures.ChangeArchive;
 import io.tallow.coordinator.procedures.Restore;
 import io.tallow.coordinator.state.Change;
+import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.ArchiveState;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * The leader's part in the archive (S27). It changes the catalog every second, so that each second
  * has a checkpoint, keeps an archivist at work, and commits its rounds and floors.
  */
-final class ArchiveKeeper {
+final class ArchiveKeeper implements ArchiveFacts {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int MOST_STRIKES = 3;
   private static final int MOMENTS_KEPT = 4;
@@ -64,7 +66,22 @@ final class ArchiveKeeper {
 
   ArchiveKeeper(Workspace workspace) {
     this.workspace = workspace;
-    workspace.context().takeArchivedFrom(() -> new ArchiveReach(publishedMillis, checkedStamp));
+    workspace.context().takeArchivedFrom(this);
+  }
+
+  @Override
+  public long publishedMillis() {
+    return publishedMillis;
+  }
+
+  @Override
+  public long checkedStamp() {
+    return checkedStamp;
+  }
+
+  @Override
+  public CompletableFuture<Long> keepMillisOf(ArchiveFolder folder) {
+    return new PointSearch(folder).keepMillis();
   }
 
   /** Call it at the start of the term, and after each entry. */

@@ -2,7 +2,6 @@ package io.tallow.coordinator.procedures;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tallow.coordinator.archive.PointSearch;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.disk.backup.ArchiveFolder;
@@ -97,7 +96,7 @@ public sealed interface ChangeArchive extends Task {
                   .thenCompose(
                       _ -> before.map(own -> canGoOn(folder, own)).orElse(completedFuture(false)))
                   .thenCompose(goesOn ->
-                      withKeep(folder, before).thenApply(full -> Map.entry(goesOn, full))),
+                      withKeep(context, folder, before).thenApply(full -> Map.entry(goesOn, full))),
           found ->
               in(context, path)
                   .filter(_ -> found.getKey())
@@ -110,13 +109,13 @@ public sealed interface ChangeArchive extends Task {
 
     /** Only an operator's own words may shorten the keep, since that deletes moments for good. */
     private CompletableFuture<Operation.StartArchive> withKeep(
-        ArchiveFolder folder, Optional<ArchiveState> before) {
+        Context context, ArchiveFolder folder, Optional<ArchiveState> before) {
       if (!request.inheritsKeep()) {
         return completedFuture(request);
       }
       return before
           .map(own -> completedFuture(own.keepMillis()))
-          .orElseGet(() -> new PointSearch(folder).keepMillis().exceptionally(Plan::askForKeep))
+          .orElseGet(() -> context.archived().keepMillisOf(folder).exceptionally(Plan::askForKeep))
           .thenApply(
               keep -> keep == 0 ? request : new Operation.StartArchive(request.folder(), keep));
     }

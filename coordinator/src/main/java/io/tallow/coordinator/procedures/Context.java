@@ -33,6 +33,7 @@ import io.tallow.wire.Segment;
 import io.tallow.wire.runtime.Environment;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -66,7 +67,7 @@ public final class Context {
   private final Reservations reservations = new Reservations();
   private final Ledger<Task> ledger;
   private RegionSizes sizes = RegionSizes.UNKNOWN;
-  private Supplier<ArchiveReach> archived = () -> new ArchiveReach(0, 0);
+  private @Nullable ArchiveFacts archived;
   private Function<Collection<Long>, @Nullable LeaderTime> sharedTime = _ -> null;
 
   public Context(
@@ -108,11 +109,11 @@ public final class Context {
   }
 
   /** The moment of the latest round that the archive is known to have published, or 0. */
-  ArchiveReach archived() {
-    return archived.get();
+  ArchiveFacts archived() {
+    return Objects.requireNonNull(archived);
   }
 
-  public void takeArchivedFrom(Supplier<ArchiveReach> keeper) {
+  public void takeArchivedFrom(ArchiveFacts keeper) {
     archived = keeper;
   }
 

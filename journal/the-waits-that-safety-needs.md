@@ -24,7 +24,7 @@ The refusal alone [was not enough](bugs/a-rejecting-firewall-left-two-coordinato
 | [Seats](two-coordinators-of-three.md) | They close the gap, but every commit waits for the slower follower. |
 | A restarted process proves its disk current, by a mark in its kernel's memory | Not built. It covers no reboot, and a snapshot of a machine's memory defeats it. |
 
-**What remains** is a restart before the pact stands, about 3 s after C's failure, or a restart of both.
+**What remains** is a restart before the pact stands, up to about 5 s after C's failure (an outside test still saw the wait after 4 s), or a restart of both.
 
 | History | A | B | Disk nodes |
 |---|---|---|---|

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Paces the heavy queries of a tenant that would otherwise fill the cluster's cores.
  *
  * <p>Equal turns do not protect the others then, since each hop of their requests waits for a core.
- * So such queries are spaced out by what their shape has cost before. The pace starts slow, and
- * quickens for as long as other tenants' requests take their usual time. The tenant's own small
- * queries are not held back.
+ * So such queries are spaced out by what their shape has cost before. The pace quickens for as long
+ * as other tenants' requests take their usual time. The tenant's own small queries are not held
+ * back.
  *
- * <p>Two rules keep a tenant from being paced in vain. The pace never falls below the heavy queries
- * that were carried before. And at that pace, what small requests take between two heavy queries
- * becomes their usual time, since no pace could do better. See journal/pacing-heavy-queries.md. Use
- * it on the loop.
+ * <p>Two rules keep a tenant from being paced in vain. The pace starts from the heavy queries that
+ * were carried before, which also raise its floor. And at that floor, what small requests take
+ * between two heavy queries becomes their usual time, since no pace could do better. See
+ * journal/pacing-heavy-queries.md. Use it on the loop.
  */
 public final class HeavyQueries {
   /** On all nodes together. A last-hour query of a farm takes about a tenth of this. */
@@ -45,6 +45,9 @@ public final class HeavyQueries {
 
   /** With less, the queries that wait would keep their tenant greedy. */
   private static final double ROOM_FOR_CARRIED = 2;
+
+  /** In cores. Two queries at once make no tenant greedy, and yet can use many. */
+  private static final double HIGHEST_FLOOR = 0.5;
 
   private static final double TOLERATED_SLOWDOWN = 1.25;
   private static final double GROWTH_A_SECOND = 1.5;
@@ -121,10 +124,11 @@ public final class HeavyQueries {
     if (tenants.values().stream().noneMatch(Tenant::isGreedy)) {
       carriedCores += ((double) heavyNanosThisSecond / (now - secondStart) - carriedCores) / 8;
     }
-    double leastCores = Math.max(LEAST_CORES, ROOM_FOR_CARRIED * carriedCores);
+    double firstCores = Math.max(LEAST_CORES, ROOM_FOR_CARRIED * carriedCores);
+    double leastCores = Math.min(HIGHEST_FLOOR, firstCores);
     boolean wasSlowest = allowedCores <= leastCores;
     if (pacedTenants() == 0) {
-      allowedCores = leastCores;
+      allowedCores = firstCores;
       secondsInVain = 0;
       // A second of trouble must not pass for the usual, but a lasting change does.
       usualLiveNanos +=

@@ -35,6 +35,17 @@ class HeavyQueriesTest {
   }
 
   @Test
+  void twoHeavyQueriesAtOnceEarnNoRightToAFlood() {
+    coreFreeAt = new long[3];
+    keepAsking("greedy", 2);
+    writes("north", 2500);
+    keepAsking("greedy", 14);
+    writes("north", 800);
+
+    assertThat(writes("north", 2000)).filteredOn(millis -> millis > 4).hasSizeLessThan(500);
+  }
+
+  @Test
   void theTenantsOwnSmallQueriesAreNotHeldBack() {
     writes("north", 500);
     keepAsking("greedy", 16);

@@ -18,3 +18,5 @@
 **Limit.** A metric's table that is given a second field counts as any other table.
 
 **Tests.** `StaleMarkersTest`, which failed before, and `StaleMarkerVersionsTest`.
+
+**Cost.** The value is now an expression, and no longer a bare column. On a busy machine, with three runs of each build in turn, `integral` over all of a million rows took 58 to 69 ms, and 22 to 26 in 0.6.0. An hour with samples took 13 to 16 in both, and an hour after the series had stopped took 22 to 30 for 8 to 13.

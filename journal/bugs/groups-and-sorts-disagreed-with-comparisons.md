@@ -18,3 +18,5 @@ A correction whose groups would merge two events is refused by the existing rule
 **Limit.** A series with two rows in one microsecond still joins to both of its own groups, as it does to both of its rows.
 
 **Tests.** `MicrosecondKeysTest` and `NanosecondsTest.pagingByTimeAndTagReadsEachRowOnce` failed before. Six new cases of `MicrosecondPlansTest` require the same scans as without the rule, and one of them caught a range that no longer passed a window.
+
+**Cost.** On a busy machine, with three runs of each build in turn, 150,000 groups by `time` took 63 to 75 ms, and 36 to 55 in 0.6.0. A page of 100 from a million rows took 14 to 19 for 11 to 17.

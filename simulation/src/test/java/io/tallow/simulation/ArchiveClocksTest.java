@@ -13,6 +13,8 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moments are dated by the leader's clock, whose steps change no restore, lag or pruning. */
 final class ArchiveClocksTest extends SqlStage {
@@ -50,6 +52,20 @@ final class ArchiveClocksTest extends SqlStage {
         Pattern.compile("\\w+@\\d+").matcher(refusal).results().map(MatchResult::group).toList();
     assertThat(choices.stream().map(each -> countAt(Wish.of(each, twice, 0))))
         .containsExactly(10L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 30})
+  void theRoundThatHoldsAStepBackIsSearchedToo(int seconds) {
+    begin(Duration.ofDays(1));
+    stage.world.runFor(Duration.ofSeconds(40));
+    archive.awaitRound();
+    stage.leader().shiftWallClock(Duration.ofSeconds(-seconds));
+    stage.world.runFor(Duration.ofSeconds(1));
+    run(days(11, 20));
+    long twice = archive.moment().atMillis() - 1000L * seconds;
+    stage.world.runFor(Duration.ofMinutes(1));
+    assertThat(errorAt(new Wish(null, twice, 0))).contains("more than once");
   }
 
   @Test

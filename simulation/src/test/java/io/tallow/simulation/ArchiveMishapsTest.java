@@ -110,6 +110,7 @@ final class ArchiveMishapsTest extends SqlStage {
         "INSERT INTO t SELECT now() - g * INTERVAL '1 ms', md5(g::text), 1 FROM generate_series(1, 5000) g");
     awaitUpkeep();
     start();
+    archive.awaitRound();
     Path largest =
         new StageArchive(stage, share.archive().toRealPath())
             .files().stream()
@@ -124,10 +125,41 @@ final class ArchiveMishapsTest extends SqlStage {
     var next = new SqlStage(new Stage(2)) {};
     new StageArchive(next.stage, share.archive()).restore("copy", DATABASE, null, Ttl.NONE);
     assertThat(next.count("copy.t")).isEqualTo(5010);
+    assertThat(archive.report().lastGap().fromMillis()).isEqualTo(archive.report().fromMillis());
     assertThat(archive.report().lastGap().cause()).contains(largest.getFileName().toString());
     assertThat(archive.histories().getFirst().stretches())
         .extracting(Reports.Stretch::isDamaged)
         .containsExactly(true, false);
+  }
+
+  @Test
+  void aChainWithoutMarkersIsListedAsDamaged() throws IOException {
+    start();
+    archive.awaitRound();
+    for (Path file : new StageArchive(stage, share.archive().toRealPath()).files()) {
+      if (file.toString().contains("/chains/")) {
+        Files.delete(file);
+      }
+    }
+    stage.world.runFor(Duration.ofSeconds(30));
+    for (Path file : new StageArchive(stage, share.archive().toRealPath()).files()) {
+      if (file.toString().contains("/chains/1-")) {
+        Files.delete(file);
+      }
+    }
+    assertThat(archive.histories().getFirst().stretches())
+        .extracting(Reports.Stretch::isDamaged)
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void theOldestMomentRestoresAsSoonAsTheFloorHasRisenToIt() {
+    start();
+    long first = archive.report().fromMillis();
+    stage.world.runUntil(
+        () -> stage.state().archive().floorOf(archive.history()).millis() != first,
+        Duration.ofMinutes(10));
+    assertThat(countAt(new Wish(null, archive.report().fromMillis(), 0))).isEqualTo(10);
   }
 
   @Test
@@ -139,6 +171,7 @@ final class ArchiveMishapsTest extends SqlStage {
     Wish moment = archive.moment();
     run("DELETE FROM t WHERE n > 1");
     stage.world.runFor(Duration.ofSeconds(90));
+    assertThat(archive.report().error()).contains("has not got on");
     followers().limit(1).forEach(each -> stage.killForAWhile(each, Duration.ofSeconds(20)));
     release.complete(null);
     archive.awaitRound();
@@ -197,10 +230,11 @@ final class ArchiveMishapsTest extends SqlStage {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 12})
   void backupsAreRefusedUntilTheCatalogHasPassedAStrayStamp(int ahead) {
     var site = new SqlStage(new Stage(1, Duration.ofHours(1))) {};
     site.run(tableWithTtl("none"), days(1, 10));
+    long stray = site.stage.state().index() + ahead;
     hearStrayStamp(site.stage, ahead);
     assertThat(site.stage.await(site.client.write(DATABASE, "t,k=b n=1i")).succeeded()).isTrue();
     int tries = 0;
@@ -211,6 +245,9 @@ final class ArchiveMishapsTest extends SqlStage {
       assertThat(++tries).isLessThan(10);
       site.run("CREATE VIEW v%d AS SELECT 1".formatted(tries));
     }
+    assertThat(site.stage.state().index()).isGreaterThan(stray);
+    // A backup's own changes take the catalog past the nearest stamps.
+    assertThat(tries).isGreaterThanOrEqualTo(ahead > 7 ? 1 : 0);
     var restore = new Operation.Restore("copy", "" + root.resolve("backup" + tries), Ttl.NONE);
     assertThat(site.stage.run(restore).failure()).isNull();
     assertThat(site.count("copy.t")).isEqualTo(11);

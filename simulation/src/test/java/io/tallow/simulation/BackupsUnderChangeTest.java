@@ -466,8 +466,8 @@ final class BackupsUnderChangeTest {
     stage.until("the marks", () -> stage.isAt("drop_table", "commit"));
     Machine owner = stage.owner(region);
     owner.pause();
-    // Without the disks, its regions get no other owner.
-    stage.cluster.machines(Role.DISK).forEach(Machine::pause);
+    // Its regions thus get no other owner.
+    stage.cluster.machines(Role.STORAGE).forEach(Machine::pause);
     RebootedCoordinatorsTest.reboot(stage, List.of());
     scene.suspend(false);
     stage.world.runFor(Duration.ofSeconds(1));
@@ -477,7 +477,7 @@ final class BackupsUnderChangeTest {
     stage.hold("commit", false);
     stage.world.runFor(Duration.ofSeconds(1));
     var show = new AdminRequest.AwaitProcedure(stage.running("drop_table").id(), 0);
-    assertThat(stage.await(stage.ask(show)).waitingFor()).contains("the catalog is current");
+    assertThat(stage.await(stage.ask(show)).waitingFor()).contains("a backup's copy");
     assertThat(stage.now(region).lease()).isEqualTo(region.lease());
     stage.cluster.machines(Role.COORDINATOR).forEach(Machine::pause);
     owner.resume();

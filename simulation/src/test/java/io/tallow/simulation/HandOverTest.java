@@ -196,6 +196,70 @@ final class HandOverTest extends SqlStage {
   }
 
   @Test
+  void aSiteThatTakesOverBeforeTheEndAlsoStopsEveryCancellation() {
+    begin();
+    var _ = stage.cluster.holdStorageRequests(ArchiveRequest.ReadBack.class::isInstance);
+    long id = stage.await(stage.start(new Operation.HandOver())).id();
+    stage.until("its wait", () -> stage.isAt("hand_over", "await_round"));
+    archive.awaitRound();
+    new StageArchive(new Stage(2), archive.folder())
+        .restore(DATABASE, DATABASE, archive.latest(), Ttl.KEEP);
+
+    assertThat(stage.run(new Operation.CancelHandOver(number())).failure().message())
+        .contains("another site has taken over");
+    stage.await(stage.ask(new AdminRequest.CancelProcedure(id)));
+    stage.until("its end", () -> stage.ledger().result(id) != null);
+    assertThat(phase()).isEqualTo(Phase.REFUSES_WRITES_TOO);
+  }
+
+  @Test
+  void aForcedCancellationIsRecordedToo() {
+    begin();
+    Wish named = handOver();
+    assertThat(stage.run(new Operation.CancelHandOver(number(), true)).failure()).isNull();
+    assertThat(
+            new StageArchive(new Stage(2), archive.folder())
+                .tryRestore(DATABASE, DATABASE, named, Ttl.KEEP))
+        .contains("was cancelled");
+  }
+
+  @Test
+  void aLeaderWithoutTheMountTakesNothingOver() throws IOException {
+    run("DROP DATABASE north", tableWithTtl("none"), days(1, 10));
+    var share = new Share(root);
+    archive = StageArchive.start(stage, share.archive());
+    Wish named = handOver();
+    Stage there = new Stage(2);
+    var found =
+        there.await(there.ask(new AdminRequest.FindCheckpoint("" + share.archive(), named)));
+    Path bare = share.newFolder();
+    Files.createDirectory(bare.resolve("archive"));
+    share.mount(List.of(there.leader()), bare);
+    var restore =
+        new Operation.RestoreAll(
+            found.databases(), "" + share.archive(), 0, Ttl.KEEP, found.point(), true);
+    assertThat(there.run(restore).failure().message()).contains("sees no archive");
+    assertThat(bare.resolve("archive")).isEmptyDirectory();
+  }
+
+  @Test
+  void aKeyedInsertThatWasRefusedRunsLater() {
+    begin();
+    handOver();
+    String insert = "INSERT INTO t VALUES (now(), 'b', 1)";
+    assertThat(
+            stage
+                .await(
+                    client.sql(
+                        DATABASE, insert, insert, () -> CompletableFuture.completedFuture(null)))
+                .error())
+        .contains(REFUSAL);
+    assertThat(stage.run(new Operation.CancelHandOver(number())).failure()).isNull();
+    assertThat(keyed(client, insert).error()).isEmpty();
+    assertThat(count("t")).isEqualTo(11);
+  }
+
+  @Test
   void withoutTheFolderACancellationNeedsTheOperatorsWord() throws IOException {
     begin();
     handOver();

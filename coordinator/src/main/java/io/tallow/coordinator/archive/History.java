@@ -137,6 +137,24 @@ record History(ArchiveFolder folder, String id) {
         });
   }
 
+  /** The moment of the last round before this one that has a marker, or else about the first. */
+  CompletableFuture<Optional<Long>> lastMomentBefore(long round) {
+    return allChains()
+        .thenCompose(all -> {
+          Optional<Chain> chain =
+              all.reversed().stream().filter(each -> each.first < round).findFirst();
+          return chain.isEmpty()
+              ? completedFuture(all.stream().findFirst().map(Chain::millis))
+              : markers(chain.get())
+                  .thenApply(markers ->
+                      markers.reversed().stream()
+                          .filter(each -> each.round < round)
+                          .findFirst()
+                          .map(Marker::millis)
+                          .or(() -> chain.map(Chain::millis)));
+        });
+  }
+
   String folderOf(Chain chain) {
     return ArchiveFolder.chainsOf(id) + "/" + chain.name();
   }

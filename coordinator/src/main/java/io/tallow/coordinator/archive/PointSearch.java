@@ -4,6 +4,7 @@ import static io.tallow.coordinator.archive.Kept.time;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.archive.History.Chain;
+import io.tallow.coordinator.archive.History.Marker;
 import io.tallow.coordinator.archive.Kept.Answer;
 import io.tallow.coordinator.procedures.Parallel;
 import io.tallow.disk.backup.ArchiveFolder;
@@ -68,15 +69,21 @@ public record PointSearch(ArchiveFolder folder) {
                 unbroken,
                 chains ->
                     kept.history()
-                        .lastMarker(chains.getLast())
-                        .thenApply(last ->
-                            new Reports.Stretch(
-                                chains.getFirst().millis(),
-                                last.millis(),
-                                damage.stream()
-                                    .anyMatch(each ->
-                                        each.first() <= last.round()
-                                            && chains.getFirst().first() < each.end())))));
+                        .markers(chains.getLast())
+                        .thenApply(markers -> {
+                          Marker last =
+                              markers.isEmpty()
+                                  ? Marker.firstOf(chains.getLast())
+                                  : markers.getLast();
+                          return new Reports.Stretch(
+                              chains.getFirst().millis(),
+                              last.millis(),
+                              markers.isEmpty()
+                                  || damage.stream()
+                                      .anyMatch(each ->
+                                          each.first() <= last.round()
+                                              && chains.getFirst().first() < each.end()));
+                        })));
   }
 
   /** A round that takes longer than the entries are kept is followed by a gap. */

@@ -52,6 +52,7 @@ final class Rounds {
   private static final int MOST_FAILURES = 4;
   private static final Backoff AFTER_FAILURE =
       Backoff.doubling(Duration.ofMillis(500), Duration.ofSeconds(4));
+  private static final Duration LONGEST_STEP = Duration.ofMinutes(1);
   private static final Duration COMMIT_LIMIT = Duration.ofSeconds(10);
 
   /** A read also fails while disk nodes restart, which is no reason for a gap. */
@@ -94,6 +95,7 @@ final class Rounds {
   private List<Loss> forgotten = List.of();
 
   private long firstDamaged;
+  private @Nullable Long gapFromMillis;
   private @Nullable Head head;
   private @Nullable Try present;
   private boolean isSilenced;
@@ -140,13 +142,22 @@ final class Rounds {
         published == null ? 0 : published.millis(),
         otherClaims,
         activity,
-        Stream.of(error, inspector.error(), workers.error(), pruning.error())
+        Stream.of(error, stall(), inspector.error(), workers.error(), pruning.error())
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null),
         stance(),
         takenRound,
         inspector.checkedStamp());
+  }
+
+  /** Uploads that hang fail only after many minutes, or never. */
+  private @Nullable String stall() {
+    Duration waited = Duration.ofNanos(loop.nanoTime() - progressAt);
+    return pause == null && waited.compareTo(LONGEST_STEP) > 0
+        ? "%s has not got on for %d s; the folder is slow, or hangs"
+            .formatted(activity, waited.toSeconds())
+        : null;
   }
 
   /**
@@ -267,6 +278,7 @@ final class Rounds {
     head = last;
     leavesGap = false;
     gapCause = null;
+    gapFromMillis = null;
     holdingsNeedHead = !isLost;
     CompletableFuture<Holdings> earlier =
         isLost
@@ -315,7 +327,7 @@ final class Rounds {
       return completedFuture(List.of());
     } else if (verdict == Verdict.IS_BEHIND) {
       leaveGap("the folder has lost round " + last.round());
-      return completedFuture(losses);
+      return beginGapBefore(nextRound()).thenApply(_ -> losses);
     }
     long first = verdict == Verdict.AGREES ? last.round() : Chain.of(last).first();
     if (!losses.isEmpty() && !losses.equals(forgotten)) {
@@ -326,11 +338,19 @@ final class Rounds {
         losses.isEmpty()
             ? "a marker before round " + last.round() + " is missing"
             : Inspector.describe(losses.getFirst()));
+    var damage =
+        new History.Damage(losses.isEmpty() ? first : Math.min(first, firstDamaged), nextRound());
     return history
-        .noteDamage(
-            new History.Damage(
-                losses.isEmpty() ? first : Math.min(first, firstDamaged), nextRound()))
+        .noteDamage(damage)
+        .thenCompose(_ -> beginGapBefore(damage.first()))
         .thenApply(_ -> losses);
+  }
+
+  /** The gap that is reported also covers the moments that were lost with the files. */
+  private CompletableFuture<?> beginGapBefore(long round) {
+    return history
+        .lastMomentBefore(round)
+        .thenAccept(millis -> gapFromMillis = millis.orElse(archivist.archive().startedAtMillis()));
   }
 
   /** Our claim now stops all pruning, so what lies above the published floor stays. */
@@ -430,7 +450,9 @@ final class Rounds {
             : firstStamp != 0
                 ? last.lastGap()
                 : new ArchiveState.Gap(
-                    last.millis(), checkpoint.millis(), requireNonNullElse(gapCause, ENTRIES_GONE));
+                    requireNonNullElse(gapFromMillis, last.millis()),
+                    checkpoint.millis(),
+                    requireNonNullElse(gapCause, ENTRIES_GONE));
     CompletableFuture<Optional<Round.Base>> base =
         chain.first() != number
             ? completedFuture(Optional.empty())
@@ -497,6 +519,7 @@ final class Rounds {
           head = next;
           leavesGap = false;
           gapCause = null;
+          gapFromMillis = null;
           holdings = new Holdings();
           holdings.load(needed);
           holdingsNeedHead = true;

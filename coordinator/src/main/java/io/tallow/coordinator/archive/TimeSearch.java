@@ -7,6 +7,8 @@ import io.tallow.coordinator.archive.History.Chain;
 import io.tallow.coordinator.archive.History.Marker;
 import io.tallow.coordinator.archive.Kept.Answer;
 import io.tallow.coordinator.procedures.Parallel;
+import io.tallow.wire.Done;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +24,9 @@ import java.util.stream.IntStream;
  * over the time does not count.
  */
 final class TimeSearch {
+  /** A round waits up to a second for its checkpoint. */
+  private static final Duration JITTER = Duration.ofMillis(1500);
+
   private record Passage(long round, Answer answer) {}
 
   private final Kept kept;
@@ -54,8 +59,24 @@ final class TimeSearch {
   private boolean mayPass(int number) {
     long reach = Rounds.LONGEST_CHAIN.toMillis();
     long begin = chains.get(number).millis();
-    return begin - reach <= millis
-        && millis <= Math.max(begin + reach, sequel(number).map(Chain::millis).orElse(begin));
+    long end = sequel(number).map(Chain::millis).orElse(begin);
+    long round = RecentEntries.KEPT_FOR.toMillis();
+    return (begin - reach - round <= millis && millis <= Math.max(begin + reach + round, end))
+        || (end - round < millis && millis <= end);
+  }
+
+  private boolean liesBetween(Marker before, Marker marker) {
+    return before.millis() < millis && millis <= marker.millis();
+  }
+
+  /** A round that seems short may hold a step back. It then has times beyond both its ends. */
+  private boolean mayLieBeyond(Marker before, Marker marker) {
+    long length = marker.millis() - before.millis();
+    long beyond = (length < 0 ? RecentEntries.KEPT_FOR : Rounds.PERIOD).toMillis();
+    return marker.round() > before.round()
+        && length < Rounds.PERIOD.minus(JITTER).toMillis()
+        && ((before.millis() < millis && millis <= before.millis() + beyond)
+            || (marker.millis() - beyond < millis && millis <= marker.millis()));
   }
 
   /** The first round of the next chain also ends this one, unless a gap lies between. */
@@ -69,7 +90,8 @@ final class TimeSearch {
 
   private CompletableFuture<?> search(int number) {
     Chain chain = chains.get(number);
-    if (chain.millis() == millis && (number == 0 || chain.followsAGap())) {
+    // The chain before it ends with the same moment, but may be about to be pruned.
+    if (chain.millis() == millis) {
       return kept.own(Marker.firstOf(chain))
           .thenAccept(own -> passages.add(new Passage(chain.first(), own)));
     }
@@ -78,25 +100,29 @@ final class TimeSearch {
         .thenCompose(listed -> {
           List<Marker> markers = new ArrayList<>(List.of(Marker.firstOf(chain)));
           markers.addAll(listed);
-          sequel(number).map(Marker::firstOf).ifPresent(markers::add);
+          sequel(number)
+              .filter(each -> each.millis() != millis)
+              .map(Marker::firstOf)
+              .ifPresent(markers::add);
           return Parallel.inTurn(
-              IntStream.range(1, markers.size())
-                  .filter(i ->
-                      markers.get(i - 1).millis() < millis && millis <= markers.get(i).millis())
-                  .mapToObj(markers::get)
-                  .toList(),
-              marker -> search(chain, marker));
+              IntStream.range(1, markers.size()).boxed().toList(),
+              i -> {
+                boolean passes = liesBetween(markers.get(i - 1), markers.get(i));
+                return passes || mayLieBeyond(markers.get(i - 1), markers.get(i))
+                    ? search(chain, markers.get(i), passes)
+                    : completedFuture(Done.DONE);
+              });
         });
   }
 
-  private CompletableFuture<?> search(Chain chain, Marker marker) {
+  private CompletableFuture<?> search(Chain chain, Marker marker, boolean mustPass) {
     History history = kept.history();
     return history
         .read(marker)
         .thenCompose(
             round -> history.files().loop().offload(() -> Moments.firstFrom(round, millis)))
         .thenAccept(all -> {
-          if (all.isEmpty()) {
+          if (all.isEmpty() && mustPass) {
             throw history.lacksMarker(marker.round() - 1);
           }
           for (Moments.Found found : all) {

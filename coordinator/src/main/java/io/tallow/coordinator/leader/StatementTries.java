@@ -7,6 +7,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.StatementTry;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Ledger;
+import io.tallow.wire.ArchiveState;
 import io.tallow.wire.CoordinatorRequest;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -56,6 +57,10 @@ final class StatementTries {
     boolean isLate = noteIfGivenUp(request.attempt());
     if (known != null && (isLate || !request.attempt().replaces(known))) {
       return workspace.answer(() -> known);
+    }
+    // Its write would be refused, and the next site would inherit the key as that of a failed try.
+    if (request.attempt().phase() == StatementTry.Phase.BEGUN && workspace.state().isHandedOver()) {
+      throw ArchiveState.handedOver();
     }
     if (known == null) {
       requireRoom(request);

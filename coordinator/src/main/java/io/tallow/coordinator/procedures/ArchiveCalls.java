@@ -61,8 +61,9 @@ public record ArchiveCalls(Context context) {
             return completedFuture(new RestoreSource(header, point, null));
           }
           String id = HandOverOutcome.idOf(requireNonNull(header.clusterId()), header.handOver());
-          return new HandOverOutcome(new ArchiveFolder(context.environment().loop(), folder), id)
-              .isCancelled()
+          var own = new ArchiveFolder(context.environment().loop(), folder);
+          return own.requireAnyHistory()
+              .thenCompose(_ -> new HandOverOutcome(own, id).isCancelled())
               .thenApply(isCancelled -> new RestoreSource(header, point, isCancelled ? null : id));
         });
   }

@@ -82,7 +82,8 @@ public sealed interface FetchAttached extends Task {
               io.loop()
                   .sleep(PERIOD)
                   .thenCompose(_ ->
-                      new ArchiveFolder(io.loop(), attachment.folder()).claim(attachment.claim()))
+                      new ArchiveFolder(io.loop(), attachment.folder())
+                          .claimToRead(attachment.claim()))
                   .handle((_, failure) ->
                       failure == null
                           ? Unfetched.NONE

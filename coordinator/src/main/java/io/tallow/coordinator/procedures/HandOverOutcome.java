@@ -6,6 +6,7 @@ import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Done;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
  * counts, so the two never both serve.
  */
 record HandOverOutcome(ArchiveFolder folder, String id) {
+  /** Writes are refused meanwhile. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
   private static final String TAKEN = "taken";
   private static final String CANCELLED = "cancelled";
 
@@ -34,32 +38,43 @@ record HandOverOutcome(ArchiveFolder folder, String id) {
 
   /** Fails unless the old site may serve again. */
   CompletableFuture<Done> cancel() {
-    return folder
-        .histories()
-        .thenCompose(histories -> {
-          if (histories.isEmpty()) {
-            throw folder.files().unusable("the leader sees no archive there");
-          }
-          return propose(CANCELLED);
-        })
-        .handle((outcome, failure) -> {
-          if (failure != null) {
-            throw new TallowException(
-                ErrorCode.INVALID_VALUE,
-                TallowException.of(failure).getMessage()
-                    + "; so it is unknown whether another site has taken over. If none has, add --force");
-          } else if (!outcome.equals(CANCELLED)) {
-            throw new TallowException(
-                ErrorCode.INVALID_VALUE,
-                "another site has taken over, and this one lacks its writes. Hand over from there to"
-                    + " an empty cluster, or add --force to do without those writes");
-          }
-          return Done.DONE;
-        });
+    CompletableFuture<String> agreed =
+        folder.requireAnyHistory().thenCompose(_ -> propose(CANCELLED));
+    folder
+        .files()
+        .loop()
+        .schedule(
+            PATIENCE,
+            () -> agreed.completeExceptionally(folder.files().unusable("it does not answer")));
+    return agreed.handle((outcome, failure) -> {
+      if (failure != null) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            TallowException.of(failure).getMessage()
+                + "; so it is unknown whether another site has taken over. If none has, add --force");
+      } else if (!outcome.equals(CANCELLED)) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            "another site has taken over, and this one lacks its writes. Hand over from there to"
+                + " an empty cluster, or add --force to do without those writes");
+      }
+      return Done.DONE;
+    });
   }
 
   /** Fails if the old site serves again. A restore needs no right to write the folder. */
   CompletableFuture<Done> take() {
+    return folder
+        .requireAnyHistory()
+        .exceptionally(failure -> {
+          // The restore has its rows, and a later leader may have the mount.
+          throw new TallowException(
+              ErrorCode.UNAVAILABLE, String.valueOf(TallowException.of(failure).getMessage()));
+        })
+        .thenCompose(_ -> takeIfWritable());
+  }
+
+  private CompletableFuture<Done> takeIfWritable() {
     return propose(TAKEN)
         .thenApply(CANCELLED::equals)
         .exceptionallyCompose(failure -> {

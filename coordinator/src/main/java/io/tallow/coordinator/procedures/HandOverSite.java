@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
+import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.Feature;
@@ -75,6 +76,26 @@ public sealed interface HandOverSite extends Task {
 
   private static Change set(Context context, @Nullable HandOver handOver) {
     return new Change.ArchiveSet(requireNonNull(context.state().archive()).handingOver(handOver));
+  }
+
+  /** Another site can take over from any round that was made while writes were refused. */
+  private static boolean mayBeTaken(ClusterState state, long number) {
+    ArchiveState archive = state.archive();
+    if (archive == null
+        || !archive.refusesWrites()
+        || requireNonNull(archive.handOver()).number() != number) {
+      return false;
+    }
+    ArchiveState.Head last = archive.head() != null ? archive.head() : archive.origin();
+    return last != null && last.stamp() > number + 1;
+  }
+
+  private static CompletableFuture<Done> cancelInFolder(Context context, long number) {
+    var folder =
+        new ArchiveFolder(
+            context.environment().loop(), requireNonNull(context.state().archive()).folder());
+    return new HandOverOutcome(folder, HandOverOutcome.idOf(context.config().clusterId(), number))
+        .cancel();
   }
 
   /** A lease that is granted from now on learns the same with its grant. */
@@ -229,11 +250,21 @@ public sealed interface HandOverSite extends Task {
     }
   }
 
-  /** It leaves a hand-over that another procedure has completed, whose client relies on it. */
+  /** It leaves a hand-over that another procedure has completed, or another site may have taken. */
   @Since(6)
   record GiveUp(long number) implements HandOverSite, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      if (isComplete(context.state()) || !mayBeTaken(context.state(), number)) {
+        return reopen(context);
+      }
+      return context.call(
+          "the archive's folder",
+          _ -> cancelInFolder(context, number).handle((_, failure) -> failure == null),
+          isCancelled -> isCancelled ? reopen(context) : context.done());
+    }
+
+    private Outcome<Task, Change> reopen(Context context) {
       HandOver present = present(context.state());
       return present != null && present.number() == number && present.phase() != Phase.COMPLETE
           ? context.next(new Reopen(), set(context, null))
@@ -246,15 +277,15 @@ public sealed interface HandOverSite extends Task {
       implements HandOverSite, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      HandOver present = present(context.state());
-      if (force || present == null || present.number() != number || !isComplete(context.state())) {
+      if (!mayBeTaken(context.state(), number)) {
         return reopen(context);
       }
-      String id = HandOverOutcome.idOf(context.config().clusterId(), number);
-      return ChangeArchive.inFolder(
-          context,
-          requireNonNull(context.state().archive()).folder(),
-          folder -> new HandOverOutcome(folder, id).cancel(),
+      return context.call(
+          "the archive's folder",
+          _ ->
+              force
+                  ? cancelInFolder(context, number).exceptionally(_ -> Done.DONE)
+                  : cancelInFolder(context, number),
           _ -> reopen(context));
     }
 

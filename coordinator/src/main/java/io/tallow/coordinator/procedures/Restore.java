@@ -368,7 +368,7 @@ public sealed interface Restore extends Task {
           job.folder(),
           folder ->
               folder
-                  .claim(requireNonNull(job.claim()))
+                  .claimToRead(requireNonNull(job.claim()))
                   .thenCompose(_ -> folder.floor(point.history())),
           floor -> {
             RestoreSource.requireKept(point, floor);

@@ -100,6 +100,23 @@ public record ArchiveFolder(BackupFolder files) {
     });
   }
 
+  /** For a reader, before it writes: this node may see only a bare mount point. */
+  public CompletableFuture<Done> requireAnyHistory() {
+    return histories()
+        .thenApply(all -> {
+          if (all.isEmpty()) {
+            throw files.unusable(
+                "the leader sees no archive there; mount it on every coordinator and storage node");
+          }
+          return Done.DONE;
+        });
+  }
+
+  /** A claim for a reader, which it writes only where the archive is. */
+  public CompletableFuture<Done> claimToRead(String claim) {
+    return requireAnyHistory().thenCompose(_ -> claim(claim));
+  }
+
   public TallowException lacksClaim(String history) {
     return lacks(CLAIMS + "/" + history);
   }

@@ -3,6 +3,7 @@ package io.tallow.check.promises.load;
 import io.tallow.check.promises.history.Call;
 import io.tallow.check.promises.history.Promise;
 import io.tallow.check.promises.history.Recorder;
+import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.Gateways.Exchange;
 import io.tallow.client.Rows;
 import java.io.IOException;
@@ -65,13 +66,16 @@ final class Blocks {
   }
 
   /**
-   * {@link Upkeep} cancels procedures, a long fault can cost staged rows, and an old cluster has no
-   * blocks.
+   * {@link Upkeep} cancels procedures, a long fault can cost staged rows or outlast a hold, and an
+   * old cluster has no blocks.
    */
   private static boolean isExcused(Call call) {
+    boolean outlastedItsHold =
+        call.end() - call.start() > 20 * RunClock.SECOND && call.error().contains("within 20 s");
     return !call.undecided()
-        && Stream.of("cancel", "discarded", "one statement", "cluster version")
-            .anyMatch(call.error()::contains);
+        && (outlastedItsHold
+            || Stream.of("cancel", "discarded", "one statement", "cluster version")
+                .anyMatch(call.error()::contains));
   }
 
   void read(int gateway) throws IOException {

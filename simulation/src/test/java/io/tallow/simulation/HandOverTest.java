@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hand-over leaves nothing acknowledged out of the archive (S30). */
 final class HandOverTest extends SqlStage {
@@ -305,6 +306,21 @@ final class HandOverTest extends SqlStage {
       assertThat(clients.decide(DATABASE, "SELECT id FROM orders").rows().rows()).hasSize(1);
       site = StageArchive.start(there, archive.folder());
     }
+  }
+
+  @Test
+  @ExpectedToFail("A statement that only adds spends no key, and a restore brings no results")
+  void aKeyedCreationDoesNotBringBackATableAtTheNextSite() {
+    begin();
+    String create = "CREATE TABLE scratch (id BIGINT PRIMARY KEY)";
+    keyed(client, create);
+    run("DROP TABLE scratch");
+    Stage there = new Stage(2);
+    new StageArchive(there, archive.folder()).attach(DATABASE, DATABASE, handOver(), Ttl.KEEP);
+    var clients = new TextClient(there.world, there.cluster);
+    keyed(clients, create);
+    assertThat(clients.decide(DATABASE, "SELECT * FROM scratch").error())
+        .contains("does not exist");
   }
 
   private static TextClient.Answer keyed(TextClient through, String statement) {

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class Relief {
   private static final long FIRST_DEADLINE_NANOS = Duration.ofSeconds(15).toNanos();
 
+  private static final Duration MUTE_OPENING = Duration.ofSeconds(2);
+
   /** Relays serve a node that is cut off, and a starved one has no time for more. */
   private static final int MOVES_AT_ONCE_WITHOUT_HASTE = 4;
 
@@ -116,7 +118,8 @@ public final class Relief {
           || fitness.isStrained()) {
         last = new Opening(region.epoch(), now, deadline);
       } else if ((fitness.unexcused(owner.node().name(), now - last.since()) > deadline
-              || (deadline == FIRST_DEADLINE_NANOS && isOutpaced(owner, region)))
+              || (deadline == FIRST_DEADLINE_NANOS
+                  && isOutpaced(owner, region, now - last.since())))
           && !unrelieved.contains(owner.id())
           && tries++ < MOST_TRIES_A_ROUND) {
         if (move(region, openerFor(region, owner), MoveRegion::unopened)) {
@@ -131,10 +134,15 @@ public final class Relief {
   }
 
   /** An owner without cores can take a minute over what a node that is done opens in a second. */
-  private boolean isOutpaced(Lease owner, Region region) {
+  private boolean isOutpaced(Lease owner, Region region, long waitedNanos) {
+    String node = owner.node().name();
+    // One that is too starved to answer cannot report that, and takes seconds over a release too.
+    boolean isMute =
+        waitedNanos > MUTE_OPENING.toNanos()
+            && fitness.isCold(node)
+            && liveness.silence(node).compareTo(MUTE_OPENING) > 0;
     return cures.areMostDone()
-        && context.stalledOpenings().isStalled(region)
-        && fitness.lacksCores(owner.node().name());
+        && (isMute || (context.stalledOpenings().isStalled(region) && fitness.lacksCores(node)));
   }
 
   /** No client is served meanwhile, so any free place in the cell beats waiting for the best. */

@@ -321,7 +321,7 @@ final class Reconciler {
         orders,
         revisions.isEmpty() ? route : null,
         bytes,
-        timeoutOf(attempt),
+        timeoutOf(attempt, lease),
         (reply, failure) -> {
           if (reply != null) {
             confirm(orders, index, reply);
@@ -333,7 +333,7 @@ final class Reconciler {
             boolean timedOut =
                 failure instanceof CallFailure call
                     && call.kind() == CallFailure.Kind.TIMED_OUT
-                    && workspace.liveness().isUp(lease.node().name());
+                    && (workspace.liveness().isUp(lease.node().name()) || isBehind(lease));
             var next =
                 new Attempt(
                     known.after(orders, reply),
@@ -379,10 +379,17 @@ final class Reconciler {
   }
 
   /** It grows with each time-out, but does not put off the owner's deadline. */
-  private Duration timeoutOf(Attempt attempt) {
+  private Duration timeoutOf(Attempt attempt, Lease lease) {
+    int step = attempt.timeouts() + (isBehind(lease) ? 2 : 1);
     long left = attempt.since() + DEADLINE.toNanos() - term.nanoTime();
     return Duration.ofNanos(
-        Math.clamp(left, CALL_TIMEOUT.toNanos(), TIMEOUTS.after(attempt.timeouts() + 1).toNanos()));
+        Math.clamp(left, CALL_TIMEOUT.toNanos(), TIMEOUTS.after(step).toNanos()));
+  }
+
+  /** Its process runs, but its answers are overdue. With the usual time-out none would count. */
+  private boolean isBehind(Lease lease) {
+    Liveness liveness = workspace.liveness();
+    return !liveness.isUp(lease.node().name()) && liveness.answersAs(lease.node());
   }
 
   /** The repeat is told how long it waited for its turn, which must not count against the owner. */

@@ -41,6 +41,14 @@ class AsOfBoundsTest {
           FARMS ASOF JOIN fleet p ON p.time > '2020-01-01' AND power < 9 AND p.time <= checked @ 3
           (SELECT since AS time FROM FARMS) f ASOF JOIN fleet p ON p.time <= now() AND p.time >= f.time + INTERVAL '1 s' @ 1
           FARMS ASOF JOIN fleet p ON checked - p.time < INTERVAL '1 day' AND p.time <= checked @ 3
+          FARMS CROSS JOIN (SELECT 0 AS least) t ASOF JOIN fleet p ON power > least AND p.time <= checked @ 3
+          FARMS CROSS JOIN (SELECT now() - INTERVAL '1 day' AS start) t ASOF JOIN fleet p ON p.time > start AND p.time <= checked @ 3
+          FARMS CROSS JOIN (SELECT INTERVAL '-1 day' AS back) t ASOF JOIN fleet p ON p.time BETWEEN checked + back AND checked + INTERVAL '0' @ 3
+          FARMS CROSS JOIN (SELECT now() AS at) t ASOF JOIN fleet p ON p.time <= at - INTERVAL '1 s' AND p.time >= since @ 3
+          (SELECT 0 AS least, now() AS time) f ASOF JOIN fleet p ON power > least AND p.time <= f.time @ 3
+          (SELECT min(time) AS b FROM fleet) f ASOF JOIN fleet p ON p.time <= now() AND p.time > b @ 2
+          (SELECT time_bucket('1 min', time) AS b FROM fleet WHERE power = 1 GROUP BY 1) f ASOF JOIN fleet p ON p.time <= now() AND p.time > b @ 2
+          (SELECT time AS b FROM fleet WHERE power = 1 UNION ALL SELECT time FROM fleet WHERE power = 9) f ASOF JOIN fleet p ON p.time <= now() AND p.time > b @ 2
           """)
   void theNearestRowIsFound(String from, String power) {
     assertThat(client.run("SELECT power FROM " + from.replace("FARMS", FARMS)))
@@ -55,6 +63,14 @@ class AsOfBoundsTest {
                 "SELECT power FROM %s ASOF JOIN fleet p ON %s AND p.time > checked - INTERVAL '9 days'"
                     .formatted(FARMS, first)))
         .hasMessageContaining("as in p.time <= s.time");
+  }
+
+  @Test
+  void constantsForTwoColumnsAreRefused() {
+    assertThat(
+            client.failure(
+                "SELECT power FROM (SELECT 0 AS least, now() AS at) f ASOF JOIN fleet p ON power > least AND p.time <= at"))
+        .hasMessageContaining("which constant");
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -84,18 +85,25 @@ final class JoinBinder {
     return type.isNumber() || type == ValueType.INTERVAL;
   }
 
+  /** The columns that were made of such constants. */
+  private Map<Column, Expression> fixedPlaces() {
+    return left.node() instanceof Node.Compute computed && !computed.equals(leftAsGiven)
+        ? computed.values()
+        : Map.of();
+  }
+
   /** Later clauses see those constants again, since gap filling needs its bounds as constants. */
   private Relation withConstants(Relation joined) {
-    if (!(left.node() instanceof Node.Compute computed) || computed.equals(leftAsGiven)) {
+    Map<Column, Expression> places = fixedPlaces();
+    if (places.isEmpty()) {
       return joined;
     }
     UnaryOperator<List<Relation.Named>> restore =
         columns ->
             columns.stream()
                 .map(each ->
-                    Expressions.reads(each.value(), computed.values()::containsKey)
-                        ? new Relation.Named(
-                            each.name(), Expressions.replace(each.value(), computed.values()))
+                    Expressions.reads(each.value(), places::containsKey)
+                        ? new Relation.Named(each.name(), Expressions.replace(each.value(), places))
                         : each)
                 .toList();
     return new Relation(
@@ -183,7 +191,8 @@ final class JoinBinder {
       throw Errors.unsupported("ASOF " + written.kind() + " JOIN");
     }
     Node.Join join = outer(Node.Kind.LEFT, left.node(), right.node());
-    Comparison bound = new NearestBound(left, right).in(conditions, Nodes.of(join.right()));
+    Comparison bound =
+        new NearestBound(left, right).in(conditions, fixedPlaces(), Nodes.of(join.right()));
     List<RowOrder> order = List.of(new RowOrder(bound.left(), bound.isBelow(), false));
     if (written.kind() == From.JoinKind.LEFT) {
       return join.nearest(order, null);

@@ -15,6 +15,7 @@ import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.syntax.Errors;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,8 +33,37 @@ record NearestBound(Relation left, Relation right) {
   private static final Set<Operation> CONVERSIONS =
       Set.of(Operation.CAST, Operation.TO_LOCAL, Operation.FROM_LOCAL);
 
-  /** Returns it with the right row on its left. */
-  Comparison in(List<Expression> conditions, Predicate<Column> isRight) {
+  /**
+   * Returns it with the right row on its left. A constant of the left side counts as if ON spelled
+   * it out, unless it is the left row's time, or no inequality would be left to decide.
+   */
+  Comparison in(
+      List<Expression> conditions, Map<Column, Expression> constants, Predicate<Column> isRight) {
+    Map<Column, Expression> filters = new HashMap<>(constants);
+    filters.keySet().removeIf(this::isRowsTime);
+    List<Expression> spelled =
+        Expressions.map(conditions, each -> Expressions.replace(each, filters));
+    if (!limitedBy(spelled, isRight).isEmpty()) {
+      return chosen(spelled, isRight);
+    }
+    if (limitedBy(conditions, isRight).size() > 1) {
+      throw Errors.syntax(
+          "ASOF JOIN cannot tell which constant to be near to; use LATERAL with ORDER BY and LIMIT 1");
+    }
+    return chosen(conditions, isRight);
+  }
+
+  /** The right side's columns in each inequality between the sides. */
+  private static Set<Set<Column>> limitedBy(
+      List<Expression> conditions, Predicate<Column> isRight) {
+    return conditions.stream()
+        .map(each -> Comparison.across(each, isRight))
+        .filter(each -> each != null && !each.isEquality())
+        .map(NearestBound::limited)
+        .collect(Collectors.toSet());
+  }
+
+  private Comparison chosen(List<Expression> conditions, Predicate<Column> isRight) {
     List<Comparison> bounds = new ArrayList<>();
     List<Expression> earlier = new ArrayList<>();
     for (Expression condition : conditions) {
@@ -62,18 +92,16 @@ record NearestBound(Relation left, Relation right) {
 
   /**
    * In {@code p.time <= now() AND p.time >= f.commissioned}, the join looks back from the constant.
-   * Any other constant is only a limit, and so is this one beside the left row's own time.
+   * Any other constant is only a limit, and so is this one beside a time from the left row's own.
    */
   private @Nullable Comparison constantEnd(List<Expression> earlier, List<Comparison> bounds) {
-    if (bounds.stream()
-        .anyMatch(each ->
-            each.isBelow()
-                || Expressions.parts(each.right()).stream().anyMatch(this::isRowsTime))) {
+    if (bounds.stream().anyMatch(each -> each.isBelow() || isFromRowsTime(each.right()))) {
       return null;
     }
     return earlier.stream()
         .map(Comparison::of)
-        .filter(each -> each != null && each.isBelow() && each.right() instanceof Constant)
+        .filter(
+            each -> each != null && each.isBelow() && !Expressions.reads(each.right(), _ -> true))
         .map(Comparison::uncut)
         .filter(each ->
             each.left().type().isTimestamp() && each.left().equals(bounds.getFirst().left()))
@@ -198,6 +226,13 @@ record NearestBound(Relation left, Relation right) {
 
   private boolean isAtRowsTime(Comparison bound) {
     return bound.left() instanceof Column && isRowsTime(bound.right());
+  }
+
+  /** Also through groups and unions, whatever they call it. */
+  private boolean isFromRowsTime(Expression value) {
+    return Expressions.parts(value).stream().anyMatch(this::isRowsTime)
+        || Nodes.withSources(Expressions.columns(List.of(value)), left.node()).stream()
+            .anyMatch(this::isRowsTime);
   }
 
   private boolean isRowsTime(Expression value) {

@@ -15,8 +15,10 @@
 
 **Fix.** `StaleMarkers` gives those rows a reserved NaN, `Span.END`, after which no time counts. An older storage node would take it for a NaN, so this starts with cluster version 7.
 
-**Limit.** A metric's table that is given a second field counts as any other table.
+A second model-run test found that only bare columns were followed, so `value / 1000` in a union's branch lost the markers. They are now followed through arithmetic and comparisons with constants, and through `sum`, `avg`, `min` and `max`.
 
-**Tests.** `StaleMarkersTest`, which failed before, and `StaleMarkerVersionsTest`.
+**Limits.** A metric's table that is given a second field counts as any other table. Markers are still lost where a step such as a union mixes their nulls with others, as `value * capacity` or a branch from another kind of table does. That needs a column of its own for the marker.
+
+**Tests.** `StaleMarkersTest` and `ComputedMarkersTest`, which failed before, and `StaleMarkerVersionsTest`.
 
 **Cost.** The value is now an expression, and no longer a bare column. On a busy machine, with three runs of each build in turn, `integral` over all of a million rows took 58 to 69 ms, and 22 to 26 in 0.6.0. An hour with samples took 13 to 16 in both, and an hour after the series had stopped took 22 to 30 for 8 to 13.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each case runs on the storage nodes, and on the gateway as it does before cluster version 5. */
 class TimeWeightedTest {
@@ -176,6 +177,16 @@ class TimeWeightedTest {
         .as(sql)
         .map(row -> row.replace(' ', '_'))
         .containsExactly(expected.split(" "));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a date means midnight in the session's zone",
+      withExceptions = AssertionError.class)
+  void aDateFromAnotherZoneWeighsItsStoredInstants() {
+    aShownTimeWeighsItsStoredInstants(
+        "SELECT AREA FROM (SELECT (LOCAL)::date AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE DAY",
+        "23");
   }
 
   /** Each source hides a stretch of time, through which the last value before it would hold. */

@@ -11,6 +11,7 @@ import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Reduction;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
@@ -19,6 +20,45 @@ import java.util.Set;
  * field is {@code value}. An aggregate of that field takes it as a sample of {@link Span#END}.
  */
 final class StaleMarkers {
+  /** Null just where an operand is. */
+  private static final Set<Operation> KEEP_NULLS =
+      EnumSet.of(
+          Operation.CAST,
+          Operation.NOT,
+          Operation.EQUAL,
+          Operation.NOT_EQUAL,
+          Operation.LESS,
+          Operation.LESS_OR_EQUAL,
+          Operation.GREATER,
+          Operation.GREATER_OR_EQUAL,
+          Operation.ADD,
+          Operation.SUBTRACT,
+          Operation.MULTIPLY,
+          Operation.DIVIDE,
+          Operation.MODULO,
+          Operation.NEGATE,
+          Operation.ABS,
+          Operation.SIGN,
+          Operation.FLOOR,
+          Operation.CEIL,
+          Operation.ROUND,
+          Operation.ROUND_DECIMAL,
+          Operation.TRUNC,
+          Operation.FIT_NUMERIC,
+          Operation.SQRT,
+          Operation.POWER,
+          Operation.EXP,
+          Operation.LN,
+          Operation.LOG10);
+
+  /** Null just where all of a group's inputs are. */
+  private static final Set<Aggregate.Function> SKIP_NULLS =
+      EnumSet.of(
+          Aggregate.Function.SUM,
+          Aggregate.Function.AVG,
+          Aggregate.Function.MIN,
+          Aggregate.Function.MAX);
+
   private StaleMarkers() {}
 
   /** Takes a group or a window that has time-weighted aggregates. */
@@ -48,6 +88,16 @@ final class StaleMarkers {
 
   /** Whether a value is null just at the markers of a table that gives one of these times. */
   private static boolean showsMarkers(Node node, Expression value, Set<Column> times) {
+    if (value instanceof Expression.Call call) {
+      List<Expression> varying =
+          call.arguments().stream()
+              .filter(
+                  each -> !(each instanceof Constant) || each.equals(Constant.nullOf(each.type())))
+              .toList();
+      return KEEP_NULLS.contains(call.operation())
+          && !varying.isEmpty()
+          && varying.stream().allMatch(each -> showsMarkers(node, each, times));
+    }
     if (!(value instanceof Column column) || !Nodes.provides(node, column)) {
       return false;
     }
@@ -63,7 +113,10 @@ final class StaleMarkers {
       case Node.Compute compute ->
           showsMarkers(compute.input(), compute.values().getOrDefault(column, column), times);
       case Node.Group group ->
-          group.keys().get(column) instanceof Column key && showsMarkers(group.input(), key, times);
+          group.reductions().get(column) instanceof Reduction.Plain plain
+              ? SKIP_NULLS.contains(plain.function())
+                  && showsMarkers(group.input(), plain.inputs().getFirst(), times)
+              : showsMarkers(group.input(), group.keys().getOrDefault(column, column), times);
       case Node.Union union ->
           union.branches().stream()
               .allMatch(branch ->

@@ -23,6 +23,12 @@ The era is not in `Hello`, because commands and other nodes must reach a voter o
 
 An ordinary start asks nobody, so that it is no slower. A coordinator that returns with the abandoned history therefore learns of the era only while it runs. It exits, and joins at its next start.
 
+**Eras first had no order,** and a voter followed any that two peers had ever shown. An outside test put folders from between two acceptances back, and the current coordinators gave up their logs. An era's high bits now count its acceptances, and no coordinator goes back to fewer.
+
+**An era first bound everyone as soon as it was drawn.** But its salvage can be refused, and the operator may then find a longer log. So only founders join before the salvage, and they choose again when they all restart.
+
+A coordinator on an empty folder also went ahead when no peer answered, and then never took part. It now waits for an answer.
+
 ## What may run
 
 The salvage is due while the catalog lacks its log's era. That one comparison replaces the guard's rules on who removes the file and when.

@@ -181,9 +181,10 @@ public sealed interface RaftRequest<R> extends Request<R> {
    *
    * @param isFounding it began or joined that era in an acceptance whose salvage is still due
    * @param offeredIndex the last entry of its log, while it waits to begin a new era
+   * @param baseIndex while it is founding, the last entry that it had offered for its era
    */
   @Since(7)
-  record EraStanding(long era, boolean isFounding, @Nullable Long offeredIndex) {}
+  record EraStanding(long era, boolean isFounding, @Nullable Long offeredIndex, long baseIndex) {}
 
   /** A question from a member in an era other than 0. Earlier releases cannot answer it. */
   @Since(7)

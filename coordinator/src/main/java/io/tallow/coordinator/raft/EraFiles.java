@@ -5,6 +5,7 @@ import io.tallow.wire.netty.DurableFiles;
 import io.tallow.wire.netty.FileVolume;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.slf4j.LoggerFactory;
@@ -30,27 +31,39 @@ final class EraFiles {
   /** Finishes what the last life left to do. Call it first. */
   void recover() throws IOException {
     if (Files.exists(nextEra)) {
-      join(read(nextEra));
+      join(read(nextEra, 0));
     }
-    if (isFounding() && (Files.notExists(acceptance) || era() == 0)) {
+    if (isFounding() && (Files.notExists(acceptance) || read(begun, 0) != era())) {
       DurableFiles.delete(begun);
     }
   }
 
   long era() throws IOException {
-    return read(era);
+    return read(era, 0);
   }
 
   boolean isFounding() {
     return Files.exists(begun);
   }
 
-  /** Whether an operator has accepted a loss that has no era yet. */
   boolean isAccepting() {
-    return Files.exists(acceptance) && !isFounding();
+    return Files.exists(acceptance);
   }
 
-  boolean hasLog() {
+  long baseIndex() throws IOException {
+    return read(begun, 1);
+  }
+
+  /** Whether it took its cluster's id from a peer, and has had none of the log since. */
+  boolean awaitsLog() {
+    return Files.exists(log.resolveSibling("awaits-log"));
+  }
+
+  boolean hasWholeLog() {
+    return hasLog() && Files.notExists(log.resolve("refilling"));
+  }
+
+  private boolean hasLog() {
     return Files.exists(log.resolve(RatisSettings.GROUP.getUuid().toString()));
   }
 
@@ -74,8 +87,11 @@ final class EraFiles {
     FileVolume.sync(node);
   }
 
-  void noteFounding() throws IOException {
-    DurableFiles.replace(begun, "");
+  void noteFounding(long baseIndex) throws IOException {
+    if (!isAccepting()) {
+      DurableFiles.replace(acceptance, "");
+    }
+    DurableFiles.replace(begun, era() + " " + baseIndex);
   }
 
   /** For a member that is running, and joins that era at its next start. */
@@ -83,10 +99,12 @@ final class EraFiles {
     DurableFiles.replace(nextEra, Long.toString(next));
   }
 
-  private static long read(Path file) throws IOException {
+  private static long read(Path file, int word) throws IOException {
     try {
-      return Files.exists(file) ? Long.parseLong(Files.readString(file)) : 0;
-    } catch (NumberFormatException damaged) {
+      return Long.parseLong(Files.readString(file).split(" ", -1)[word]);
+    } catch (NoSuchFileException _) {
+      return 0;
+    } catch (NumberFormatException | IndexOutOfBoundsException damaged) {
       throw new IOException(file + " is damaged", damaged);
     }
   }

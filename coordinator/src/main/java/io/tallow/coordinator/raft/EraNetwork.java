@@ -16,7 +16,6 @@ import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +29,11 @@ final class EraNetwork implements Network {
 
   private final Network network;
   private final LongSupplier era;
-  private final Consumer<Address> onOtherEra;
+  private final Runnable onOtherEra;
   private @Nullable Handler member;
 
-  /** {@code onOtherEra} hears of each peer that refuses this member for its era. */
-  EraNetwork(Network network, LongSupplier era, Consumer<Address> onOtherEra) {
+  /** {@code onOtherEra} runs whenever a peer refuses this member for its era. */
+  EraNetwork(Network network, LongSupplier era, Runnable onOtherEra) {
     this.network = network;
     this.era = era;
     this.onOtherEra = onOtherEra;
@@ -64,7 +63,7 @@ final class EraNetwork implements Network {
           if (failure != null
               && TallowException.unwrap(failure) instanceof TallowException refusal
               && refusal.code() == OTHER_ERA) {
-            onOtherEra.accept(to);
+            onOtherEra.run();
           }
         });
   }

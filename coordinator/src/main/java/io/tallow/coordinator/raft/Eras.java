@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -35,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * entry, term or snapshot of the abandoned history can come back.
  *
  * <p>An acceptance waits for all coordinators. The one with the longest log then draws the era.
+ * Until its salvage has committed the era may come to nothing, so it binds only its founders.
  */
 final class Eras {
   private static final Logger LOG = LoggerFactory.getLogger(Eras.class);
@@ -45,12 +45,15 @@ final class Eras {
   /** An arbiter can do nothing before a coordinator runs, unless all of those have moved. */
   private static final Duration ARBITERS_PATIENCE = Duration.ofSeconds(10);
 
-  private static final EraStanding OF_EARLIER_RELEASE = new EraStanding(0, false, null);
+  private static final EraStanding OF_EARLIER_RELEASE = new EraStanding(0, false, null, 0);
+
+  /** The bits of an era above these count the acceptances that have led to it. */
+  private static final int RANDOM_BITS = 44;
 
   /** A log of a later era is better than any, since the operator has given the others up. */
   private static final Comparator<Map.Entry<String, EraStanding>> BY_LOG =
-      Comparator.<Map.Entry<String, EraStanding>, Boolean>comparing(
-              offer -> offer.getValue().era() != 0)
+      Comparator.<Map.Entry<String, EraStanding>, Long>comparing(
+              offer -> salvagesOf(offer.getValue()))
           .thenComparing(offer -> Objects.requireNonNull(offer.getValue().offeredIndex()))
           .thenComparing(Map.Entry::getKey);
 
@@ -61,10 +64,12 @@ final class Eras {
   private final EraFiles files;
   private final Consumer<Throwable> onFailure;
   private final CompletableFuture<Boolean> hasRead = new CompletableFuture<>();
-  private final Map<Address, EraStanding> refusers = new HashMap<>();
   private volatile long era;
-  private volatile @Nullable Long offeredIndex;
-  private boolean isAbandoned;
+
+  /** It stays as it was made, or a peer could see half of a decision and decide too. */
+  private volatile @Nullable EraStanding offer;
+
+  private boolean isChecking;
 
   /** The loop is that of the traffic between members. */
   Eras(RaftConfig config, Loop loop, Network direct, Consumer<Throwable> onFailure) {
@@ -73,7 +78,7 @@ final class Eras {
     this.direct = direct;
     this.onFailure = onFailure;
     files = new EraFiles(config.folder());
-    network = new EraNetwork(direct, this::era, this::refusedBy);
+    network = new EraNetwork(direct, this::era, this::checkIfAbandoned);
   }
 
   /** Carries the member's traffic. */
@@ -96,11 +101,12 @@ final class Eras {
         network.open(() -> loop.adopt(hasRead).thenCompose(_ -> loop.offload(this::standing))));
     files.recover();
     era = files.era();
-    if (files.isAccepting() && !config.isArbiter()) {
+    if (files.isAccepting() && !config.isArbiter() && !(config.isAlone() && files.isFounding())) {
       offerLog();
     }
     hasRead.complete(true);
-    boolean isSure = offeredIndex == null && files.hasLog() && !config.isArbiter();
+    boolean isSure =
+        offer == null && (config.isAlone() || files.hasWholeLog()) && !config.isArbiter();
     long start = System.nanoTime();
     for (long reminders = 1; !isSure; ) {
       if (isClosed.getAsBoolean()) {
@@ -109,7 +115,9 @@ final class Eras {
       Map<String, EraStanding> answers = askCoordinators();
       Duration waited = Duration.ofNanos(System.nanoTime() - start);
       isSure = config.isArbiter() ? decideAsArbiter(answers.values(), waited) : decide(answers);
-      if (!isSure && waited.compareTo(REMINDER_PERIOD.multipliedBy(reminders)) > 0) {
+      if (!isSure
+          && offer != null
+          && waited.compareTo(REMINDER_PERIOD.multipliedBy(reminders)) > 0) {
         reminders++;
         LOG.warn(
             "the loss is accepted only once every coordinator has been started with the file \"{}\","
@@ -122,23 +130,28 @@ final class Eras {
       }
       LockSupport.parkNanos(isSure ? 0 : PAUSE.toNanos());
     }
-    offeredIndex = null;
+    offer = null;
   }
 
   /** Returns false while the coordinator must wait. */
   private boolean decide(Map<String, EraStanding> answers) throws IOException {
-    Optional<EraStanding> founder =
-        answers.values().stream().filter(EraStanding::isFounding).findAny();
-    if (founder.isPresent()) {
-      if (founder.get().era() != era) {
-        join(founder.get().era());
-      }
-      if (offeredIndex != null) {
-        files.noteFounding();
-      }
+    List<EraStanding> started = answers.values().stream().filter(peer -> !offers(peer)).toList();
+    if (files.isFounding() && started.stream().anyMatch(peer -> peer.era() == era)) {
       return true;
     }
-    if (answers.values().stream().noneMatch(Eras::offers) && joinIfAbandoned(answers.values())) {
+    EraStanding own = standing();
+    for (EraStanding peer : started) {
+      if (peer.isFounding() && isNoBetter(own, peer)) {
+        if (peer.era() != era) {
+          join(peer.era());
+        }
+        if (own.offeredIndex() != null) {
+          files.noteFounding(own.offeredIndex());
+        }
+        return true;
+      }
+    }
+    if (started.size() == answers.size() && joinIfAbandoned(started)) {
       return true;
     }
     if (files.isAccepting()) {
@@ -149,28 +162,45 @@ final class Eras {
       offerLog();
       return false;
     }
-    return offeredIndex == null || answers.size() == config.others().size();
+    return offer == null
+        ? !answers.isEmpty() || !files.awaitsLog()
+        : answers.size() == config.others().size();
+  }
+
+  /** A log that was put in place after the era was drawn may be longer than the founder's. */
+  private static boolean isNoBetter(EraStanding own, EraStanding founder) {
+    long lead = salvagesOf(own) - salvagesOf(founder);
+    return lead < 0
+        || (lead == 0
+            && Objects.requireNonNullElse(own.offeredIndex(), -1L) <= founder.baseIndex());
+  }
+
+  private static long salvagesOf(EraStanding member) {
+    return (member.era() >> RANDOM_BITS) - (member.isFounding() ? 1 : 0);
   }
 
   private boolean beginIfBest(Map<String, EraStanding> answers) throws IOException {
+    EraStanding own = standing();
     Map<String, EraStanding> all = new HashMap<>(answers);
-    all.put(config.name(), standing());
+    all.put(config.name(), own);
     if (all.values().stream().filter(Eras::offers).count() < config.members().size()
-        || !Collections.max(all.entrySet(), BY_LOG).getKey().equals(config.name())) {
+        || !Collections.max(all.entrySet(), BY_LOG).getKey().equals(config.name())
+        || !(config.isAlone() || offersEntries(own))) {
       return false;
     }
-    long next = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    long next =
+        ((salvagesOf(own) + 1) << RANDOM_BITS) + new SecureRandom().nextLong(1L << RANDOM_BITS);
     files.begin(next);
-    // Peers join the era that they see being founded, so it must be known before that.
+    files.noteFounding(Objects.requireNonNull(own.offeredIndex()));
     era = next;
-    files.noteFounding();
     LOG.warn("accepting the loss: a new era begins with this coordinator's log");
     return true;
   }
 
+  /** It keeps its log until a salvage has committed, since the acceptance may yet be refused. */
   private boolean decideAsArbiter(Collection<EraStanding> answers, Duration waited)
       throws IOException {
-    return answers.stream().noneMatch(Eras::offers)
+    return answers.stream().noneMatch(peer -> offers(peer) || peer.isFounding())
         && (joinIfAbandoned(answers)
             || answers.stream().anyMatch(peer -> peer.era() == era)
             || waited.compareTo(ARBITERS_PATIENCE) > 0);
@@ -184,13 +214,23 @@ final class Eras {
     return next.isPresent();
   }
 
-  /** Every era follows the first. Between two others, one peer may have an old disk. */
+  /**
+   * One peer's word is enough for an era with more acceptances behind it. With as many, that peer
+   * may be the one on an old disk. No coordinator goes back to fewer, and the arbiter only if all
+   * coordinators have.
+   */
   private Optional<Long> successorIn(Collection<EraStanding> peers) {
     List<Long> others =
-        peers.stream().map(EraStanding::era).filter(each -> each != 0 && each != era).toList();
+        peers.stream()
+            .filter(peer -> !peer.isFounding() && !offers(peer) && peer.era() != era)
+            .map(EraStanding::era)
+            .toList();
     return others.stream()
-        .filter(each -> era == 0 || Collections.frequency(others, each) > 1)
-        .findAny();
+        .filter(each -> {
+          long lead = (each >> RANDOM_BITS) - (era >> RANDOM_BITS);
+          return Collections.frequency(others, each) >= (lead > 0 ? 1 : lead == 0 ? 2 : 3);
+        })
+        .max(Comparator.naturalOrder());
   }
 
   private void join(long next) throws IOException {
@@ -198,8 +238,11 @@ final class Eras {
     era = next;
   }
 
+  /** What a try that came to nothing has added to the log does not make it better. */
   private void offerLog() throws IOException {
-    offeredIndex = new TermFile(config.folder()).lastStored().getIndex();
+    long last = new TermFile(config.folder()).lastStored().getIndex();
+    long index = files.isFounding() ? Math.min(last, files.baseIndex()) : last;
+    offer = new EraStanding(era, files.isFounding(), index, files.baseIndex());
   }
 
   private static boolean offers(@Nullable EraStanding peer) {
@@ -210,24 +253,28 @@ final class Eras {
     return peer.offeredIndex() != null && peer.offeredIndex() >= 0;
   }
 
-  private EraStanding standing() {
-    boolean isFounding = files.isFounding();
-    return new EraStanding(era, isFounding, offeredIndex);
+  private EraStanding standing() throws IOException {
+    EraStanding offered = offer;
+    return offered != null
+        ? offered
+        : new EraStanding(era, files.isFounding(), null, files.baseIndex());
   }
 
   private Map<String, EraStanding> askCoordinators() {
-    Map<String, EraStanding> answers = new ConcurrentHashMap<>();
-    CompletableFuture.allOf(
+    return CompletableFuture.completedFuture(config)
+        .thenComposeAsync(_ -> askAll(), loop)
+        .completeOnTimeout(Map.of(), 2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private CompletableFuture<Map<String, EraStanding>> askAll() {
+    Map<String, EraStanding> answers = new HashMap<>();
+    return CompletableFuture.allOf(
             config.others().stream()
                 .map(peer ->
-                    CompletableFuture.completedFuture(peer.address())
-                        .thenComposeAsync(this::ask, loop)
-                        .thenAccept(answer -> answers.put(peer.name(), answer)))
+                    ask(peer.address()).thenAccept(answer -> answers.put(peer.name(), answer)))
                 .toArray(CompletableFuture<?>[]::new))
-        .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .handle((_, _) -> answers)
-        .join();
-    return Map.copyOf(answers);
+        .handle((_, _) -> answers);
   }
 
   private CompletableFuture<EraStanding> ask(Address peer) {
@@ -240,17 +287,19 @@ final class Eras {
   }
 
   /** The replica has applied abandoned entries, so only a new process can join the era. */
-  private void refusedBy(Address peer) {
-    ask(peer)
-        .thenAccept(theirs -> {
-          refusers.put(peer, theirs);
-          Optional<Long> next = successorIn(refusers.values());
-          if (next.isPresent() && !isAbandoned) {
-            isAbandoned = true;
-            loop.offload(() -> stopFor(next.get()))
-                .whenComplete(
-                    (reason, failure) -> onFailure.accept(failure == null ? reason : failure));
-          }
+  private void checkIfAbandoned() {
+    if (isChecking) {
+      return;
+    }
+    isChecking = true;
+    askAll()
+        .thenAccept(answers -> {
+          Optional<Long> next = successorIn(answers.values());
+          isChecking = next.isPresent();
+          next.ifPresent(later ->
+              loop.offload(() -> stopFor(later))
+                  .whenComplete(
+                      (reason, failure) -> onFailure.accept(failure == null ? reason : failure)));
         });
   }
 

@@ -87,8 +87,8 @@ class ErasTest {
     accept(coordinators);
     start(group.nodes);
     List<String> given = group.commit("given up", 30);
-    await(() -> arbiter.words.containsAll(given));
     endAcceptance();
+    await(() -> arbiter.words.containsAll(given));
     group.stopAll();
     for (int i = 0; i < older.size(); i++) {
       coordinators.get(i).rollBackTo(older.get(i));
@@ -165,6 +165,47 @@ class ErasTest {
     assertThat(empty.era()).isZero();
   }
 
+  @Test
+  void noCoordinatorGoesBackToAnEarlierEra() throws Exception {
+    acceptWithoutTheArbiter();
+    group.stopAll();
+    List<Node> two = coordinators.subList(1, 3);
+    List<Path> between = List.of(two.getFirst().backUp(), two.getLast().backUp());
+    accept(coordinators);
+    start(coordinators);
+    kept.addAll(group.commit("current", 5));
+    await(() -> coordinators.getFirst().words.equals(kept));
+    endAcceptance();
+    long current = coordinators.getFirst().era();
+
+    for (int i = 0; i < two.size(); i++) {
+      two.get(i).stop();
+      two.get(i).rollBackTo(between.get(i));
+    }
+    start(two);
+    await(() -> group.failures().size() >= 2);
+
+    two.forEach(Node::stop);
+    group.takeFailure();
+    start(two);
+    await(() -> two.stream().allMatch(each -> each.era() == current));
+    assertThat(coordinators.getFirst().words).isEqualTo(kept);
+  }
+
+  @Test
+  void aTryThatCameToNothingBindsNoLongerLog() throws Exception {
+    accept(coordinators);
+    start(group.nodes);
+    group.commit("refused", 70);
+    group.stopAll();
+
+    coordinators.getFirst().rollBackTo(arbiter.backUp());
+    kept.addAll(lost);
+    start(group.nodes);
+
+    assertThatAllGoOnFromTheOlderFolders();
+  }
+
   private void acceptWithoutTheArbiter() throws Exception {
     accept(coordinators);
     start(coordinators);
@@ -175,6 +216,7 @@ class ErasTest {
 
   private void assertThatAllGoOnFromTheOlderFolders() throws Exception {
     kept.addAll(group.commit("later", 5));
+    endAcceptance();
     assertThat(group.settle().words).isEqualTo(kept);
     await(() -> group.nodes.stream().allMatch(each -> each.words.equals(kept)));
     assertThat(group.nodes.stream().map(Node::era).distinct()).singleElement().isNotEqualTo(0L);
@@ -188,8 +230,8 @@ class ErasTest {
 
   private void endAcceptance() throws IOException {
     for (Node node : coordinators) {
-      Files.delete(node.folder().resolveSibling(Consensus.ACCEPT_LOSS));
-      Files.delete(node.folder().resolveSibling(Consensus.ERA_BEGUN));
+      Files.deleteIfExists(node.folder().resolveSibling(Consensus.ACCEPT_LOSS));
+      Files.deleteIfExists(node.folder().resolveSibling(Consensus.ERA_BEGUN));
     }
   }
 

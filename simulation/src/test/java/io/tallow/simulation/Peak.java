@@ -77,10 +77,15 @@ final class Peak {
 
   /** Seeds take the faults in turn. */
   Peak(long seed) {
+    this(seed, 0);
+  }
+
+  /** The load keeps at least {@code leastUse} of the cores busy. */
+  Peak(long seed, double leastUse) {
     fault = Fault.values()[(int) (seed % Fault.values().length)];
     random = new SplittableRandom(~seed);
     sharedCores = fault != Fault.HALF_THE_CORES && random.nextBoolean();
-    peakUse = random.nextBoolean() ? 0.7 : random.nextDouble(0.7, 0.85);
+    peakUse = Math.max(leastUse, random.nextBoolean() ? 0.7 : random.nextDouble(0.7, 0.85));
     stage = new Stage(seed, Duration.ofSeconds(random.nextInt(20, 180)), this::deploy);
     world = stage.world;
     cluster = stage.cluster;

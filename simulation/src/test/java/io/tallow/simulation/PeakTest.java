@@ -36,16 +36,23 @@ final class PeakTest {
     assertThat(SimulationTest.failuresOf(LongStream.of(SLOWEST), PeakTest::outcomeOf)).isEmpty();
   }
 
-  /** Any change gives each seed a new run, so it takes many to fail for certain. */
+  /**
+   * Any change gives each seed a new run. About one rolling restart in four misses the minute at
+   * 89%, so it takes many of those to fail for certain.
+   */
   @Test
   @ExpectedToFail(
-      value = "on cores that are about 80% busy, cold hosts need longer to catch up",
+      value = "on cores that are over 80% busy, cold hosts need longer to catch up",
       withExceptions = AssertionError.class)
   void calmsDownWithinAMinuteHoweverBusyItIs() {
     LongStream seeds = LongStream.concat(LongStream.of(SLOWEST), LongStream.of(20208, 20019));
     assertThat(seeds.parallel().filter(seed -> outcomeOf(seed).calmAfter() > 60).toArray())
         .as("the seeds that need over a minute")
         .isEmpty();
+    for (long round = 0; round < 30; round++) {
+      long seed = round * Peak.Fault.values().length + Peak.Fault.ROLLING_RESTART.ordinal();
+      assertThat(new Peak(seed, 0.89).run().calmAfter()).isLessThanOrEqualTo(60);
+    }
   }
 
   /** Two tests judge each of these runs, so that an expected failure hides no other. */

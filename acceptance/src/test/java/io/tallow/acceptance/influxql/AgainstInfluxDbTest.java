@@ -112,6 +112,14 @@ class AgainstInfluxDbTest {
   }
 
   @Test
+  void aNameThatIsNoDatabaseHasNoPoliciesToDrop() throws IOException {
+    ours.client().execute(null, "CREATE DATABASE \"acme/plant\"");
+    ours.send("DROP DATABASE acme", "").orThrow();
+    assertThat(ours.client().sql("acme/plant", "SHOW TABLES").status()).isEqualTo(200);
+    ours.client().execute(null, "DROP DATABASE \"acme/plant\"");
+  }
+
+  @Test
   void listedStatementsGetTheSameAnswers() throws IOException {
     assertThat(compare(statementsIn("same.influxql"))).isPositive();
   }

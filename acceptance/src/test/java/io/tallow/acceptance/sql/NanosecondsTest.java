@@ -18,6 +18,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -377,6 +378,40 @@ class NanosecondsTest {
     assertThatThrownBy(() -> run("INSERT INTO t SELECT * FROM old " + conflict))
         .hasMessageContaining("a few nanoseconds later");
     assertFinds("true", 1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "v NOT IN (SELECT min(v) FROM t GROUP BY time)",
+        "v IN (SELECT v FROM (SELECT v, time = lag(time) OVER (ORDER BY v) AS same FROM t WHERE v % 2 = 0) x WHERE same)"
+      })
+  void norTheEventsOfTwoSeries(String isDuplicate) throws SQLException {
+    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123456689Z', 'b', 4)");
+    assertThatThrownBy(() -> run("DELETE FROM t WHERE " + isDuplicate))
+        .hasMessageContaining("differ only in nanoseconds");
+    assertFinds("true", 1L, 2L, 4L, 3L);
+  }
+
+  @Test
+  void aCopyWithoutDuplicatesKeepsEveryEvent() throws SQLException {
+    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123456689Z', 'a', 4)");
+    String once =
+        "SELECT DISTINCT ON (k, time) * FROM (SELECT * FROM t UNION ALL SELECT * FROM t) u";
+    run("CREATE TABLE merged (LIKE t INCLUDING ALL)");
+    run("INSERT INTO merged " + once);
+    run("CREATE TABLE made AS " + once);
+    assertThat(column("SELECT count(*) FROM merged UNION ALL SELECT count(*) FROM made"))
+        .containsExactly(4L, 4L);
+  }
+
+  @Test
+  @ExpectedToFail("a query whose rows are stored groups exactly, but joins by the microsecond")
+  void aStoredJoinToGroupsRepeatsNoRow() throws SQLException {
+    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123456689Z', 'b', 4)");
+    run(
+        "CREATE TABLE shares AS SELECT v, total FROM t JOIN (SELECT time, sum(v) AS total FROM t GROUP BY time) g USING (time)");
+    assertThat(column("SELECT count(*) FROM shares")).containsExactly(4L);
   }
 
   @Test

@@ -161,9 +161,11 @@ public final class InfluxQlEndpoint {
 
     /** The database goes after its policies, so that a drop which was cut short still shows. */
     private CompletableFuture<?> drop(ChangeDatabase change, List<String> names) {
+      // Without the database, names such as "acme/plant" are databases of their own.
+      boolean exists = names.contains(change.name());
       Iterator<String> rest =
           Stream.concat(
-                  names.stream().filter(name -> Scope.isPolicy(name, change.name())),
+                  names.stream().filter(name -> exists && Scope.isPolicy(name, change.name())),
                   Stream.of(change.name()))
               .toList()
               .iterator();

@@ -27,6 +27,7 @@ public record InsertSelect(Relation rows, Targets targets, List<TableSchema> rea
         && insert.query().equals(Query.of(listed))) {
       return ofValues(context, tables, ids, insert.into(), listed.rows());
     }
+    ids.keepKeysExact();
     Relation given = QueryBinder.bind(context, tables, ids, insert.query());
     List<TableSchema> read = tables.named();
     TableSchema table = tables.stored(insert.into().table(), Backend.Access.WRITE);

@@ -81,6 +81,7 @@ record MicrosecondKeys(MicrosecondRule rule, Node rows) {
 
   private boolean isCut(Expression key, Collection<Expression> others) {
     return key.type().isTimestamp()
+        && !rule.ids().keepsKeysExact()
         && rule.covers(key)
         && !isOfOneSeries(key, others)
         && mayHaveNanoseconds(key)

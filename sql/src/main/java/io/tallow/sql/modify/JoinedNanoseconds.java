@@ -1,7 +1,6 @@
 package io.tallow.sql.modify;
 
 import io.tallow.model.Column;
-import io.tallow.model.ColumnRole;
 import io.tallow.model.expression.Expression;
 import io.tallow.sql.bind.BoundUpdate;
 import io.tallow.sql.bind.DeclaredValues;
@@ -28,8 +27,7 @@ record JoinedNanoseconds(TimeProbes probes, @Nullable BoundUpdate exact) {
    *
    * @param pairsRows whether a later step can bring two of its times together
    */
-  private record Source(
-      Node rows, Expression time, List<? extends Expression> series, boolean pairsRows) {}
+  private record Source(Node rows, Expression time, boolean pairsRows) {}
 
   Probe changesOtherRows() {
     BoundUpdate stricter = exact;
@@ -59,7 +57,7 @@ record JoinedNanoseconds(TimeProbes probes, @Nullable BoundUpdate exact) {
     Probe meetsItself =
         first.pairsRows()
             ? probes.exist(
-                () -> probes.crowded(first.rows(), first.series(), first.time(), TimeProbes.ONE))
+                () -> probes.crowded(first.rows(), List.of(), first.time(), TimeProbes.ONE))
             : Probe.NO;
     return () ->
         isFiner(first)
@@ -92,10 +90,7 @@ record JoinedNanoseconds(TimeProbes probes, @Nullable BoundUpdate exact) {
     for (Column column : table.schema().visibleColumns()) {
       Expression time = DeclaredValues.shown(table.schema(), column, table::column);
       if (time.type().isTimestamp() && read.contains(table.column(column))) {
-        boolean hasSeries = column.role() == ColumnRole.TIME;
-        sources.add(
-            new Source(
-                Nodes.where(table, own), time, hasSeries ? table.tags() : List.of(), pairsRows));
+        sources.add(new Source(Nodes.where(table, own), time, pairsRows));
       }
     }
   }

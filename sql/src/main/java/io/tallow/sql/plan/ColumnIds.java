@@ -23,6 +23,7 @@ public final class ColumnIds {
   private final Set<Column> sent = new HashSet<>();
   private boolean matchesMicroseconds;
   private boolean joinsMicroseconds;
+  private boolean keepsKeysExact;
   private boolean widensTimes;
   private int next;
 
@@ -112,6 +113,15 @@ public final class ColumnIds {
   public void noteMatchedMicroseconds(boolean againstConstant) {
     matchesMicroseconds = true;
     joinsMicroseconds |= !againstConstant;
+  }
+
+  /** For a query whose rows are stored, since groups by the microsecond would merge events. */
+  public void keepKeysExact() {
+    keepsKeysExact = true;
+  }
+
+  public boolean keepsKeysExact() {
+    return keepsKeysExact;
   }
 
   /** Whether it so matches two times of which neither is a constant. */

@@ -76,13 +76,17 @@ final class Peak {
   private double useWhileCalm;
 
   /** Seeds take the faults in turn. */
+  static Fault faultOf(long seed) {
+    return Fault.values()[(int) (seed % Fault.values().length)];
+  }
+
   Peak(long seed) {
     this(seed, 0);
   }
 
   /** The load keeps at least {@code leastUse} of the cores busy. */
   Peak(long seed, double leastUse) {
-    fault = Fault.values()[(int) (seed % Fault.values().length)];
+    fault = faultOf(seed);
     random = new SplittableRandom(~seed);
     sharedCores = fault != Fault.HALF_THE_CORES && random.nextBoolean();
     peakUse = Math.max(leastUse, random.nextBoolean() ? 0.7 : random.nextDouble(0.7, 0.85));

@@ -49,10 +49,11 @@ final class PeakTest {
     assertThat(seeds.parallel().filter(seed -> outcomeOf(seed).calmAfter() > 60).toArray())
         .as("the seeds that need over a minute")
         .isEmpty();
-    for (long round = 0; round < 30; round++) {
-      long seed = round * Peak.Fault.values().length + Peak.Fault.ROLLING_RESTART.ordinal();
-      assertThat(new Peak(seed, 0.89).run().calmAfter()).isLessThanOrEqualTo(60);
-    }
+    LongStream.iterate(0, seed -> seed + 1)
+        .filter(seed -> Peak.faultOf(seed) == Peak.Fault.ROLLING_RESTART)
+        .limit(30)
+        .forEach(
+            seed -> assertThat(new Peak(seed, 0.89).run().calmAfter()).isLessThanOrEqualTo(60));
   }
 
   /** Two tests judge each of these runs, so that an expected failure hides no other. */

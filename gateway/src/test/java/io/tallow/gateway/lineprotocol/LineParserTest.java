@@ -223,6 +223,19 @@ class LineParserTest {
       assertThat(Parsed.of(rest.toString()).points())
           .as(rest.toString())
           .endsWith(parsed.points().toArray(Point[]::new));
+      // The first line is refused, and each other is either refused or part of a stored row.
+      long storedLines =
+          parsed.points().stream()
+              .mapToLong(point ->
+                  1
+                      + String.valueOf(point.fields().get("s"))
+                          .chars()
+                          .filter(c -> c == '\n')
+                          .count())
+              .sum();
+      assertThat(parsed.refusals().size() + storedLines)
+          .as(rest.toString())
+          .isEqualTo(1 + rest.toString().lines().count());
     }
   }
 

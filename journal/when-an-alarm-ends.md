@@ -20,13 +20,14 @@ What can be known is why a row left the result: the data changed, or only `now()
 | Case | What the second look would do | Rule |
 |---|---|---|
 | The window ends at `now()`, as the manual advises | It hides the cool row, so every resolution is five minutes late | An end within a minute of `now()`, or later, moves on with the clock. An earlier end stays, since such a window compares with the past. |
+| The query compares this minute with the one before | Both ends move, and the earlier window takes in the hot row | An end before `now()` stays if another window starts at it or ends later. The binder meets them in any order, so the query may have to run twice. |
 | A TTL cuts into the window | Expiry looks like a change of data | A result that may lack expired rows refutes nothing. Without a window, that is a TTL under an hour. |
 | The table was swapped for an empty one | Likewise, until the copy | Nothing is refuted while a table that the run read lives on under another name. `TRUNCATE` does refute. |
-| The alarm is pending | A hold would join spikes that are minutes apart, and fire | Pending alarms are cleared at once, or 30 s after an outage |
+| The alarm is pending | A hold would join spikes that are minutes apart, and fire | Pending alarms are cleared at once. For 30 s after an outage, only if they are refuted. |
 | No gateway remembers the run | Nothing to ask, so the alarm is held | See below |
 
 The last case was first left to the hold. In the script that replaces all gateways as a turbine cools, 16 of 20 alerts then kept a false alarm past 100 s.
-Each notice now carries its run's `now()` in `generatorURL`, and a gateway that takes over an orphan reads it there; none of the 20 kept one. An annotation would have shown in every notification.
+Each notice now carries its run's `now()` and tables in `generatorURL`, and a gateway that takes over an orphan reads it there; none of the 20 kept one. An annotation would have shown in every notification.
 The alarm's `startsAt` was no substitute: a count over the whole time since then refutes an alert on "too few rows".
 
 Alarms that aged out at different runs need a query each, so a run asks at most three, the longest unasked first. A query that never reads the clock needs none.

@@ -201,7 +201,8 @@ public final class Gateway {
    */
   public CompletableFuture<?> drain() {
     return CompletableFuture.completedFuture(http)
-        .thenComposeAsync(HttpServer::giveNotice, loop)
+        .thenComposeAsync(
+            _ -> CompletableFuture.allOf(http.giveNotice(), alerts.prepareToStop()), loop)
         .thenCompose(_ -> {
           listeners.forEach(Channel::close);
           return http.drain();

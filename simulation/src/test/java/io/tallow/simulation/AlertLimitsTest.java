@@ -89,6 +89,34 @@ class AlertLimitsTest extends AlertStage {
     assertThat(manager.firing("killer")).hasSize(2);
   }
 
+  @Test
+  void orderlyStopsDuringFirstRunsHoldNothingBack() {
+    run(
+        "CREATE TABLE slow (k TEXT PRIMARY KEY) WITH (regions = 1)",
+        "INSERT INTO slow VALUES ('a')");
+    long table = idOf("slow");
+    stage.cluster.droppedGatewayCalls =
+        (_, request) ->
+            request instanceof StorageRequest.Scan scan
+                && scan.targets().getFirst().tableId() == table;
+    gateways().forEach(gateway -> stage.killForAWhile(gateway, Duration.ofMillis(1)));
+    pass(5);
+    var _ = client.sql(DATABASE, "CREATE ALERT hot EVERY '1 second' AS SELECT k FROM slow");
+    for (int stop = 0; stop < 2; stop++) {
+      pass(3);
+      gateways().forEach(manager::stopInOrder);
+      pass(5);
+      assertThat(manager.firing("hot")).isEmpty();
+      if (stop == 1) {
+        stage.cluster.droppedGatewayCalls = (_, _) -> false;
+      }
+      gateways().forEach(stage.cluster::bootIfDown);
+    }
+    pass(10);
+    assertThat(manager.firing("hot")).hasSize(1);
+    assertThat(rows("SELECT state FROM system.alerts WHERE error LIKE '%held back%'")).isEmpty();
+  }
+
   /** Makes an alert whose scans kill the gateway that sends them, and gives the deaths. */
   private List<Machine> plantKiller() {
     run("CREATE TABLE deadly (k TEXT PRIMARY KEY) WITH (regions = 1)");

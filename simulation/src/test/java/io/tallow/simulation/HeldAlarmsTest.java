@@ -7,6 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alarm ends when data refutes it, and is held if its rows have only aged out (S31). */
 class HeldAlarmsTest extends AlertStage {
@@ -29,6 +30,8 @@ class HeldAlarmsTest extends AlertStage {
       strings = {
         "time > now() - INTERVAL '15 seconds'",
         "time BETWEEN now() - INTERVAL '15 seconds' AND now()",
+        "NOT time > now() AND time > now() - INTERVAL '15 seconds'",
+        "farm = 'z' OR time BETWEEN now() - INTERVAL '15 seconds' AND now()",
         "now() > time AND time > now() - INTERVAL '15 seconds'",
         "time BETWEEN now() - INTERVAL '15 seconds' AND now() - INTERVAL '1 second'"
       })
@@ -65,6 +68,84 @@ class HeldAlarmsTest extends AlertStage {
     oil("a", 10);
     pass(3);
     assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void aCoolRowEndsAnAlarmWhoseWindowIsAFilter() {
+    fire(
+        "SELECT farm FROM t GROUP BY 1 HAVING last(oil, time)"
+            + " FILTER (WHERE time BETWEEN now() - INTERVAL '15 seconds' AND now()) > 80");
+    oil("a", 10);
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("a second look moves only an end that is a constant of the last minute")
+  void aCoolRowEndsAnAlarmHoweverTheEndIsWritten() {
+    fire(HOT.replace(WINDOW, "now() - time BETWEEN INTERVAL '0 seconds' AND INTERVAL '5 minutes'"));
+    oil("a", 10);
+    pass(30);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" AND time <= now()", ""})
+  void aWindowThatIsComparedWithALaterOneKeepsItsEnd(String end) {
+    run(
+        "INSERT INTO t VALUES ('a', now() - INTERVAL '62 seconds', 60),"
+            + " ('a', now() - INTERVAL '50 seconds', 95)",
+        """
+        CREATE ALERT hot EVERY '1 second' AS SELECT farm FROM
+        (SELECT farm, last(oil, time) AS oil FROM t
+         WHERE time > now() - INTERVAL '2 minutes' AND time <= now() - INTERVAL '1 minute' GROUP BY 1) a
+        JOIN (SELECT farm, last(oil, time) AS oil FROM t
+         WHERE time > now() - INTERVAL '1 minute'%s GROUP BY 1) b
+        USING (farm) WHERE b.oil - a.oil > 10
+        """
+            .formatted(end));
+    pass(30);
+    assertThat(resolved).isEmpty();
+    assertThat(manager.firing("hot")).hasSize(1);
+    oil("a", 60);
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void aSwapHoldsAnAlarmThroughARestart() {
+    fire();
+    run(
+        "CREATE TABLE fresh (farm TEXT, time TIMESTAMPTZ, oil BIGINT, PRIMARY KEY (farm, time))",
+        "ALTER TABLE t RENAME TO old; ALTER TABLE fresh RENAME TO t");
+    pass(4);
+    gateways().forEach(Machine::kill);
+    gateways().forEach(stage.cluster::bootIfDown);
+    pass(100);
+    assertThat(resolved).isEmpty();
+    pass(HOLD_SECONDS);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void coolRowsClearAPendingAlarmThoughARunHasJustFailed() {
+    oil("b", 0);
+    run(
+        "CREATE ALERT hot EVERY '1 second' FOR '10 seconds' AS "
+            + HOT.replace("> 80", "> 80 + 1 / last(oil, time)"));
+    pass(2);
+    assertThat(manager.firing(FAILING)).isNotEmpty();
+    oil("b", 10);
+    pass(5);
+    oil("a", 90);
+    pass(3);
+    oil("a", 10);
+    pass(9);
+    oil("a", 90);
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+    pass(10);
+    assertThat(manager.firing("hot", "farm")).containsExactly("a");
   }
 
   @Test

@@ -44,6 +44,7 @@ final class SimulatedAlertmanager {
       String sender,
       JsonNode listed) {}
 
+  private final Map<Machine, Runnable> stops = new LinkedHashMap<>();
   private final World world;
   private final Map<Map<String, String>, Alarm> alarms = new LinkedHashMap<>();
   private final List<Consumer<Alarm>> watchers = new ArrayList<>();
@@ -79,7 +80,7 @@ final class SimulatedAlertmanager {
 
   /** Has a gateway that is only a router run alerts too. */
   void serve(Machine gateway, Router router) {
-    var _ =
+    var alerts =
         new Alerts(
             router,
             new SqlEngine(SqlLimits.DEFAULT),
@@ -88,6 +89,13 @@ final class SimulatedAlertmanager {
             gateway.volume(),
             unset.contains(gateway) ? List.of() : List.of(seenFrom(gateway)),
             cluster);
+    Runnable end = () -> world.schedule(Duration.ZERO, gateway::kill);
+    stops.put(gateway, () -> router.loop().execute(() -> alerts.prepareToStop().thenRun(end)));
+  }
+
+  /** Stops a gateway as SIGTERM does. */
+  void stopInOrder(Machine gateway) {
+    stops.get(gateway).run();
   }
 
   Alertmanager seenFrom(Machine gateway) {

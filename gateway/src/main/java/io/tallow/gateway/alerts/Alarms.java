@@ -144,6 +144,11 @@ final class Alarms {
       return state == State.FIRING && missingSince != null && !isRefuted && !isEndedElsewhere;
     }
 
+    /** A pending one that is still here without its row is kept for collectors to catch up. */
+    boolean awaitsReview() {
+      return isHeld() || (state == State.PENDING && missingSince != null && !isRefuted);
+    }
+
     void become(State next, long time) {
       state = next;
       changed = time;
@@ -270,16 +275,26 @@ final class Alarms {
     steadyNanos += nanos;
   }
 
-  /** Takes the keys of a whole result. Gives whether it lacks an alarm that has fired. */
+  /** Takes the keys of a whole result. Gives whether it lacks an alarm that is still open. */
   boolean lackAllBut(Set<String> found, boolean keepsPending, long time) {
+    for (Alarm alarm : byKey.values()) {
+      if (alarm.missingSince == null && !found.contains(alarm.key)) {
+        alarm.missingSince = steadyNanos;
+      }
+    }
+    clearPending(alarm -> !found.contains(alarm.key) && (!keepsPending || alarm.isRefuted), time);
+    return missing().findAny().isPresent();
+  }
+
+  void clearRefuted(long time) {
+    clearPending(alarm -> alarm.isRefuted, time);
+  }
+
+  private void clearPending(Predicate<Alarm> isOver, long time) {
     byKey
         .values()
         .removeIf(alarm -> {
-          if (found.contains(alarm.key)) {
-            return false;
-          }
-          alarm.missingSince = alarm.missingSince == null ? steadyNanos : alarm.missingSince;
-          boolean isCleared = alarm.state == State.PENDING && !keepsPending;
+          boolean isCleared = alarm.state == State.PENDING && isOver.test(alarm);
           if (isCleared && alarm.latestEntry != null) {
             alarm.become(State.CLEARED, time);
             record(alarm, time);
@@ -289,7 +304,6 @@ final class Alarms {
           }
           return isCleared;
         });
-    return missing().anyMatch(alarm -> alarm.state != State.PENDING);
   }
 
   private Stream<Alarm> missing() {
@@ -297,13 +311,13 @@ final class Alarms {
   }
 
   /**
-   * The keys of the held alarms, by the runs that last found them. Those that have waited longest
-   * for a review come first.
+   * The keys of the held and the kept alarms, by the runs that last found them. Those that have
+   * waited longest for a review come first.
    */
   Map<Sighting, List<String>> held() {
     Map<Sighting, List<String>> keys = new LinkedHashMap<>();
     missing()
-        .filter(alarm -> alarm.isHeld() && alarm.sighting != null)
+        .filter(alarm -> alarm.awaitsReview() && alarm.sighting != null)
         .sorted(comparing(alarm -> alarm.reviewedAt, nullsFirst(naturalOrder())))
         .forEach(
             alarm -> keys.computeIfAbsent(alarm.sighting, _ -> new ArrayList<>()).add(alarm.key));
@@ -387,7 +401,7 @@ final class Alarms {
     try {
       if (alarm == null) {
         alarm = new Alarm(key, "{}", time - age.toNanos(), database);
-        alarm.sighting = orphan.found() == null ? null : new Sighting(orphan.found(), Map.of());
+        alarm.sighting = orphan.found();
         byKey.put(key, alarm);
       }
     } catch (TallowException full) {
@@ -554,7 +568,7 @@ final class Alarms {
         new Notice(
             subject,
             alarm.details,
-            alarm.sighting == null ? null : alarm.sighting.now(),
+            alarm.sighting,
             Duration.ofNanos(now() - alarm.firedAt),
             life,
             now() + withinNanos,

@@ -57,7 +57,8 @@ record AlertSql(Router router, SqlEngine engine, Backends backends, Database dat
                 text,
                 session -> {
                   session.settings().setZone(ZoneId.of(zone));
-                  session.setClock(new Session.Clock(reading.now, reading.laterNanos));
+                  session.setClock(
+                      new Session.Clock(reading.now, reading.laterNanos, reading.ends));
                   return backend
                       .step(() -> engine.execute(session, text, null))
                       .thenCompose(result -> {

@@ -290,6 +290,11 @@ public final class Alerts {
         .filter(Objects::nonNull);
   }
 
+  /** Call it on the loop before an orderly stop. Alerts run on until the process ends. */
+  public CompletableFuture<?> prepareToStop() {
+    return trials.stop();
+  }
+
   public List<Metric> metrics() {
     List<AlertState> all = states(Token.ALL_DATABASES).toList();
     long failing = all.stream().filter(alert -> alert.error() != null).count();

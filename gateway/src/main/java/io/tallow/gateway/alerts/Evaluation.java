@@ -403,6 +403,7 @@ final class Evaluation implements History.Follower {
     var own = new Review(history.sql(), run.definition.rule(), alarms);
     review = own;
     own.run(run.reading)
+        .thenRun(() -> alarms.clearRefuted(run.moment.time()))
         .thenCompose(_ -> findStall(run.reading))
         .thenCompose(found -> {
           if (own.isStopped()) {

@@ -39,15 +39,9 @@ final class Notice {
     }
   }
 
-  /**
-   * Begins the {@code generatorURL}, which ends in the {@code now()} of a run that found the alarm.
-   * A gateway that takes the alarm over can then ask that run's question again.
-   */
-  private static final String FOUND = "urn:tallow:found:";
-
   final Subject subject;
   private final String details;
-  private final @Nullable Long found;
+  private final @Nullable Sighting found;
   private final Duration age;
 
   /** How long it is to fire from when it is sent. That is zero for a resolution. */
@@ -67,7 +61,7 @@ final class Notice {
   Notice(
       Subject subject,
       String details,
-      @Nullable Long found,
+      @Nullable Sighting found,
       Duration age,
       Duration life,
       long sendBy,
@@ -90,7 +84,7 @@ final class Notice {
   }
 
   int length() {
-    return subject.key().length() + details.length();
+    return subject.key().length() + details.length() + (found == null ? 0 : found.toUrn().length());
   }
 
   Map<String, Object> toJson(Instant time) {
@@ -100,15 +94,8 @@ final class Notice {
     json.put("startsAt", time.minus(age).toString());
     json.put("endsAt", time.plus(life).toString());
     if (found != null) {
-      json.put("generatorURL", FOUND + found);
+      json.put("generatorURL", found.toUrn());
     }
     return json;
-  }
-
-  /** Null if the alarm's sender did not say. */
-  static @Nullable Long foundIn(String generatorUrl) {
-    return generatorUrl.matches(FOUND + "[0-9]{1,19}")
-        ? Long.parseUnsignedLong(generatorUrl.substring(FOUND.length()))
-        : null;
   }
 }

@@ -46,8 +46,8 @@ final class Orphans {
   /** A wrong clock may have dated an alarm further back than nanoseconds reach. */
   private static final Duration OLDEST = Duration.ofDays(3650);
 
-  /** {@code found} is the {@code now()} of a run that found it, if that is known. */
-  record Orphan(Notice.Subject subject, Duration age, Duration silence, @Nullable Long found) {}
+  /** {@code found} is a run that found it, if that is known. */
+  record Orphan(Notice.Subject subject, Duration age, Duration silence, @Nullable Sighting found) {}
 
   private final Loop loop;
   private final Alertmanager source;
@@ -104,7 +104,7 @@ final class Orphans {
           Duration age =
               Collections.min(List.of(Duration.between(timeOf(alarm, "startsAt"), date), OLDEST));
           Duration silence = Duration.between(timeOf(alarm, "updatedAt"), date);
-          Long run = Notice.foundIn(alarm.path("generatorURL").asString(""));
+          Sighting run = Sighting.fromUrn(alarm.path("generatorURL").asString(""));
           found.add(new Orphan(Notice.Subject.of(labels), age, silence, run));
         }
       }

@@ -4,6 +4,7 @@ import io.tallow.gateway.query.ScanWatcher;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.sql.api.WindowEnds;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,7 +23,10 @@ final class Reading implements ScanWatcher {
   /** How long ago that was. The rows that are dated since then count too. */
   final long laterNanos;
 
-  final Map<Long, String> tables = new LinkedHashMap<>();
+  final WindowEnds ends;
+
+  /** As in {@link Sighting}. */
+  final Map<Long, Integer> tables = new LinkedHashMap<>();
 
   /** False if the result does not depend on {@link #now}. */
   boolean hasReadClock = true;
@@ -40,10 +44,12 @@ final class Reading implements ScanWatcher {
     // As in a client's query, which could not send more digits back.
     now = present - Math.floorMod(present, 1000);
     laterNanos = 0;
+    ends = new WindowEnds(now);
   }
 
   /** Asks an earlier run's question again, of today's rows. */
-  Reading(Router router, Sighting earlier) {
+  Reading(Router router, Sighting earlier, WindowEnds ends) {
+    this.ends = ends;
     this.router = router;
     now = earlier.now();
     laterNanos = Math.max(0, router.checkedWallNanos() - now);
@@ -51,7 +57,7 @@ final class Reading implements ScanWatcher {
 
   @Override
   public void scanning(TableSchema table, ScanPlan plan) {
-    tables.put(table.id(), table.name());
+    tables.put(table.id(), table.name().hashCode());
     mayLackExpiredRows |=
         table.ttlNanos() > 0
             && (plan.minTime() == Long.MIN_VALUE

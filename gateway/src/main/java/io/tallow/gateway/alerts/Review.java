@@ -8,6 +8,7 @@ import io.tallow.gateway.routing.Router;
 import io.tallow.model.Alert;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.api.WindowEnds;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -75,16 +76,27 @@ final class Review {
     return earlier.tables().entrySet().stream()
         .anyMatch(read -> {
           TableView table = router.mirror().table(read.getKey());
-          return table != null && !table.schema().name().equals(read.getValue());
+          return table != null && table.schema().name().hashCode() != read.getValue();
         });
   }
 
   private CompletableFuture<Void> askAgain(Sighting earlier, List<String> keys) {
-    var reading = new Reading(router, earlier);
+    var ends = new WindowEnds(earlier.now());
+    return ask(earlier, keys, ends, true)
+        .thenCompose(_ ->
+            ends.hasMisjudged() && !isStopped
+                ? ask(earlier, keys, ends, false)
+                : completedFuture(null));
+  }
+
+  private CompletableFuture<Void> ask(
+      Sighting earlier, List<String> keys, WindowEnds ends, boolean isFirst) {
+    var reading = new Reading(router, earlier, ends);
     var search = new Search(new HashSet<>(keys));
     query = sql.query(rule.query(), rule.zone(), reading, search);
     return query.handle((_, failure) -> {
-      if (failure == null && !reading.mayLackExpiredRows && !isStopped) {
+      boolean isSound = !reading.mayLackExpiredRows && !(isFirst && ends.hasMisjudged());
+      if (failure == null && isSound && !isStopped) {
         alarms.refute(earlier, keys.stream().filter(search.missing::contains).toList());
       }
       return null;

@@ -37,6 +37,8 @@ final class Trials {
 
   private record Ban(int deaths, long until) {}
 
+  private record Open(int deaths, List<Evaluator> behind) {}
+
   private final Router router;
   private final Loop loop;
   private final TrialLog log;
@@ -45,6 +47,11 @@ final class Trials {
   private final Map<Long, Map<Address, Integer>> unfinished = new HashMap<>();
 
   private final Map<Long, Ban> bans = new HashMap<>();
+
+  /** By alert: the trials that are running here. */
+  private final Map<Long, Open> running = new LinkedHashMap<>();
+
+  private boolean isStopping;
 
   /** Alerts that were running at a death are tried one at a time, so that only one is blamed. */
   private CompletableFuture<?> lastSuspect = completedFuture(null);
@@ -70,8 +77,10 @@ final class Trials {
                   requireNoBan(alert, own + others);
                   return own == 0 ? completedFuture(own) : afterOtherSuspects(ended);
                 })
-                .thenCompose(
-                    _ -> ended.isDone() ? completedFuture(null) : open(alert, own, behind, ended)));
+                .thenCompose(_ ->
+                    ended.isDone() || isStopping
+                        ? completedFuture(null)
+                        : open(alert, own, behind, ended)));
   }
 
   private CompletableFuture<Object> afterOtherSuspects(CompletableFuture<?> ended) {
@@ -82,21 +91,41 @@ final class Trials {
 
   private CompletableFuture<Void> open(
       long alert, int deaths, List<Evaluator> behind, CompletableFuture<?> ended) {
-    tell(behind, new AlertRequest.Trial(alert, router.self().address(), deaths, false));
+    running.put(alert, new Open(deaths, behind));
+    var _ = tell(behind, new AlertRequest.Trial(alert, router.self().address(), deaths, false));
     CompletableFuture<Void> noted = log.set(alert, deaths + 1);
     ended.thenRun(() -> {
-      var _ = log.set(alert, 0);
+      running.remove(alert);
       unfinished.remove(alert);
       bans.remove(alert);
-      tell(behind, new AlertRequest.Trial(alert, router.self().address(), 0, true));
+      var _ = takeBack(alert, 0, behind);
     });
     return noted;
   }
 
-  private void tell(List<Evaluator> behind, AlertRequest.Trial news) {
-    behind.stream()
-        .limit(Rota.MOST_EVALUATORS - 1)
-        .forEach(other -> router.call(other.address(), new IsEvaluating(news), CALL_LIMIT));
+  /** Takes back the running trials and begins no more, since an orderly stop is no death. */
+  CompletableFuture<?> stop() {
+    isStopping = true;
+    return CompletableFuture.allOf(
+        running.entrySet().stream()
+            .map(
+                each -> takeBack(each.getKey(), each.getValue().deaths(), each.getValue().behind()))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> takeBack(long alert, int deaths, List<Evaluator> behind) {
+    return CompletableFuture.allOf(
+        log.set(alert, deaths),
+        tell(behind, new AlertRequest.Trial(alert, router.self().address(), 0, true)));
+  }
+
+  private CompletableFuture<?> tell(List<Evaluator> behind, AlertRequest.Trial news) {
+    return CompletableFuture.allOf(
+            behind.stream()
+                .limit(Rota.MOST_EVALUATORS - 1)
+                .map(other -> router.call(other.address(), new IsEvaluating(news), CALL_LIMIT))
+                .toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null);
   }
 
   void hear(AlertRequest.Trial news) {

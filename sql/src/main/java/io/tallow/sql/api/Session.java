@@ -153,7 +153,7 @@ public final class Session {
    *
    * @param laterNanos how long ago that was. The rows that are dated since then count too.
    */
-  public record Clock(long now, long laterNanos) {}
+  public record Clock(long now, long laterNanos, WindowEnds ends) {}
 
   /** Null if queries go by the backend's time. */
   public @Nullable Clock clock() {

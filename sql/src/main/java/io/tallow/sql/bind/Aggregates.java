@@ -283,7 +283,8 @@ final class Aggregates {
   }
 
   private Expression filter(Syntax condition) {
-    return arguments.binder().bind(condition, ValueType.BOOLEAN, "FILTER");
+    Expression bound = arguments.binder().bind(condition, ValueType.BOOLEAN, "FILTER");
+    return LaterRows.admit(List.of(bound), arguments.binder().context()).getFirst();
   }
 
   private void refuseWithinGroup() {

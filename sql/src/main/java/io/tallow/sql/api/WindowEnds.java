@@ -1,0 +1,47 @@
+package io.tallow.sql.api;
+
+import java.time.Duration;
+
+/**
+ * Decides which of a query's windows reach to the present, when its {@code now()} lies in the past
+ * (S31). One that another window follows is there for comparison, and keeps its end. The windows
+ * come one at a time, so a query that {@link #hasMisjudged} must run again with the same object.
+ */
+public final class WindowEnds {
+  /** A window may end a little early, for late rows. One that ends earlier is about the past. */
+  private static final long SETTLING_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** Bounds at the same time differ by their rounding to microseconds. */
+  private static final long ROUNDING_NANOS = Duration.ofMillis(1).toNanos();
+
+  private final long now;
+
+  /** An end before this has a later window after it. */
+  private long horizon;
+
+  private long earliestMoved = Long.MAX_VALUE;
+
+  public WindowEnds(long now) {
+    this.now = now;
+    horizon = now - SETTLING_NANOS;
+  }
+
+  public void noteStart(long start) {
+    horizon = Math.clamp(Math.min(start, now) + ROUNDING_NANOS, horizon, now);
+  }
+
+  /** Takes a window's end, and gives whether it moves on with the clock. */
+  public boolean moves(long end) {
+    if (end < horizon) {
+      return false;
+    }
+    horizon = Math.clamp(end - ROUNDING_NANOS, horizon, now);
+    earliestMoved = Math.min(earliestMoved, end);
+    return true;
+  }
+
+  /** Whether it has moved an end before it knew of a later window. */
+  public boolean hasMisjudged() {
+    return earliestMoved < horizon;
+  }
+}

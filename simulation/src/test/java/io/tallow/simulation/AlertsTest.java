@@ -534,7 +534,7 @@ class AlertsTest extends AlertStage {
     oil("a", 90);
     pass(3);
     assertThat(stage.run(new Operation.HandOver()).failure()).isNull();
-    pass(80);
+    pass(HOLD_SECONDS + 80);
     assertThat(manager.firing("hot")).hasSize(1);
     long number = stage.state().archive().handOver().number();
     assertThat(stage.run(new Operation.CancelHandOver(number)).failure()).isNull();
@@ -583,16 +583,29 @@ class AlertsTest extends AlertStage {
     oil("a", 90);
     pass(3);
     fillDisks();
-    pass(60);
+    pass(HOLD_SECONDS + 60);
     assertThat(manager.firing("hot")).hasSize(1);
     assertThat(manager.firing(FAILING).getFirst().annotations().get("error"))
         .contains("writes fail");
     assertThat(resolved).isEmpty();
   }
 
+  @Test
+  void fullDisksStopTheHoldOfAnAlarmThatWasTakenOver() {
+    fire(HOT.replace("5 minutes", "20 seconds"));
+    fillDisks();
+    pass(30);
+    gateways().forEach(Machine::kill);
+    gateways().forEach(stage.cluster::bootIfDown);
+    pass(HOLD_SECONDS + 100);
+    assertThat(resolved).isEmpty();
+    assertThat(manager.firing(FAILING).getFirst().annotations().get("error"))
+        .contains("writes fail");
+  }
+
   /** The refusals last for longer than the window, or end shortly before it is empty. */
   @ParameterizedTest
-  @ValueSource(ints = {90, 25, 15})
+  @ValueSource(ints = {HOLD_SECONDS + 60, 90, 25, 15})
   void regionsThatAloneRefuseWritesResolveNothing(int seconds) {
     run(
         "CREATE TABLE wide (farm TEXT, time TIMESTAMPTZ, oil BIGINT, note TEXT, PRIMARY KEY (farm, time)) WITH (regions = 8)",

@@ -3,6 +3,7 @@ package io.tallow.gateway.alerts;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.naturalOrder;
 import static java.util.Comparator.nullsFirst;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.gateway.alerts.History.State;
 import io.tallow.model.TallowException;
@@ -343,12 +344,12 @@ final class Alarms {
     missing().forEach(alarm -> alarm.isRefuted |= alarm.sighting == null);
   }
 
-  /** The latest entry of a held alarm, if there is one. */
+  /** A held alarm's latest entry, or the one that the history lacks, as after a take-over. */
   Optional<History.Entry> entryOfAnyHeld() {
     return missing()
         .filter(Alarm::isHeld)
-        .flatMap(alarm -> Stream.ofNullable(alarm.latestEntry))
-        .findFirst();
+        .min(comparing(alarm -> alarm.latestEntry == null))
+        .map(alarm -> requireNonNullElse(alarm.latestEntry, entryOf(alarm, alarm.changed)));
   }
 
   /** The keys of the alarms that may end, as many as one message should carry. */
@@ -576,8 +577,12 @@ final class Alarms {
     return alarm.notice;
   }
 
+  private History.Entry entryOf(Alarm alarm, long time) {
+    return new History.Entry(alert, alarm.key, time, alarm.state, alarm.since, alarm.details);
+  }
+
   private void record(Alarm alarm, long time) {
-    var entry = new History.Entry(alert, alarm.key, time, alarm.state, alarm.since, alarm.details);
+    History.Entry entry = entryOf(alarm, time);
     if (setting.history().test(entry)) {
       alarm.latestEntry = entry;
       alarm.recordedAt = now();

@@ -120,7 +120,10 @@ final class NodeWatch {
   void conclude(Finding found, long now) {
     if (found.verdict().isWorseThan(HealthState.SUSPECT)) {
       boolean dies = found.verdict() == HealthState.DEAD;
-      if (now >= probationUntil || (dies && !hasDied)) {
+      // A slow node is found dead after a short stall, and each further one is the same trouble.
+      boolean isSameSpell =
+          finding.verdict() == HealthState.SLOW && strikes > STRIKES_FOR_BAD_SERVICE;
+      if (now >= probationUntil || (dies && !hasDied && !isSameSpell)) {
         boolean forgiven = now - probationUntil > PROBATIONS_UNTIL_FORGIVEN * probationNanos();
         strikes = forgiven ? 0 : strikes;
         strikes = dies ? strikes + 1 : Math.max(STRIKES_FOR_BAD_SERVICE, strikes + 2);

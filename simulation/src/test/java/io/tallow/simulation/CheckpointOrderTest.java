@@ -54,8 +54,7 @@ final class CheckpointOrderTest extends SqlStage {
   void aCutByStampsAloneIsCaught() {
     stage.cluster.rewriteStorageRequests(Fault.LOGS_ARE_CUT_BY_STAMPS_ALONE::plantIn);
     writeInTurn(Duration.ofMillis(20), 0);
-    StageArchive.start(stage, folder);
-    assertThat(leadsBeforeStatements(folder, 20)).contains(-1L);
+    assertThat(leadsAtMoments(20)).contains(-1L);
   }
 
   /** The leader hears a's owner late, so that owner's upper bound is far ahead. */
@@ -236,9 +235,13 @@ final class CheckpointOrderTest extends SqlStage {
   }
 
   private List<Long> leadsAtMoments() {
+    return leadsAtMoments(6);
+  }
+
+  private List<Long> leadsAtMoments(int moments) {
     var archive = StageArchive.start(stage, folder);
     List<Long> leads = new ArrayList<>();
-    for (int i = 0; i < 6; i++) {
+    for (int i = 0; i < moments; i++) {
       restore("copy" + i, folder, archive.moment());
       leads.add(leadIn("copy" + i));
     }

@@ -49,6 +49,20 @@ final class LeaderClockTest {
   }
 
   @Test
+  void beforeTheRateIsMeasuredWaitsAllowForTheWorstAndStillEnd() {
+    share(7, 0, 0);
+    assertThat(clock.mark(OFFSET + 4 * MILLI).holdNanos()).isBetween(3 * MILLI, 5 * MILLI);
+    assertThat(clock.mark(OFFSET + 5340 * MILLI).holdNanos()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {190, 340})
+  void aRateBeyondTheWorstShowsBeforeItIsMeasured(long millis) {
+    assertThat(share(7, 0, 0)).isTrue();
+    assertThat(share(7, 250 * MILLI, millis * MILLI)).isFalse();
+  }
+
+  @Test
   void aLateCallChangesNothing() {
     share(7, 0, 0);
     assertThat(clock.hear(new ShareTime(1, new LeaderTime(6, MILLI), 0, null), OFFSET).fits())

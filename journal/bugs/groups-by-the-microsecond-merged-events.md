@@ -6,7 +6,7 @@
 
 **Cause.** Keys stay exact only beside all tags of one table, and the binder sees no table through a union. The check of corrections looked for two times in a microsecond only within a series, though groups and windows pair rows across series.
 
-**Fix.** A query whose rows are stored keeps its keys exact, as in 0.6.0. The check looks across series.
+**Fix.** A query whose rows are stored keeps its keys exact, as in 0.6.0. The check looks across series. A first fix missed `DISTINCT ON`, which is a sort and no group, and the tester's script showed that.
 
 **Tests.** `NanosecondsTest.aCopyWithoutDuplicatesKeepsEveryEvent` and `norTheEventsOfTwoSeries` failed before.
 

@@ -384,6 +384,7 @@ class NanosecondsTest {
   @ValueSource(
       strings = {
         "v NOT IN (SELECT min(v) FROM t GROUP BY time)",
+        "v NOT IN (SELECT DISTINCT ON (time) v FROM t ORDER BY time, v)",
         "v IN (SELECT v FROM (SELECT v, time = lag(time) OVER (ORDER BY v) AS same FROM t WHERE v % 2 = 0) x WHERE same)"
       })
   void norTheEventsOfTwoSeries(String isDuplicate) throws SQLException {

@@ -77,6 +77,7 @@ record JoinedNanoseconds(TimeProbes probes, @Nullable BoundUpdate exact) {
         boolean pairs =
             step instanceof Node.Grouped
                 || step instanceof Node.Window
+                || step instanceof Node.Top
                 || (step instanceof Node.Let let && !input.equals(let.body()));
         addSources(input, read, pairsRows || pairs, sources);
       }

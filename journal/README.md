@@ -12,6 +12,8 @@ An entry whose design has been replaced names its successor. The stories of sing
 - [Two releases in one cluster](two-releases-in-one-cluster.md). **Partly superseded** (which releases can roll) by [Rolling only from one release](rolling-only-from-one-release.md).
 - [A move or a split that the coordinators abandon](moves-without-a-leader.md)
 - [Rolling only from one release](rolling-only-from-one-release.md)
+- [Eras: naming the history that was given up](eras.md)
+- [The waits that safety needs](the-waits-that-safety-needs.md)
 
 ## Elections
 
@@ -66,6 +68,7 @@ An entry whose design has been replaced names its successor. The stories of sing
 - [The order of writes in a checkpoint](the-order-of-writes.md)
 - [A continuous archive](a-continuous-archive.md)
 - [Serving from the archive](serving-from-the-archive.md)
+- [The archive trusts the folder](the-archive-trusts-the-folder.md)
 
 ## Failover and health
 
@@ -183,6 +186,7 @@ These are roughly in order of time. For the present design, start with [the cost
 - [Minute totals as a rollup, kept as rows arrive](minutes-as-a-rollup.md)
 - [Minute totals with an hour stored](minute-totals-with-an-hour-stored.md)
 - [Making totals by minute after the answer](totals-after-the-answer.md)
+- [Clocks that are slewed](clocks-that-are-slewed.md)
 
 ## SQL
 
@@ -208,11 +212,13 @@ These are roughly in order of time. For the present design, start with [the cost
 - [Meaning is fixed before any rewrite](meaning-before-rewrites.md)
 - [No test of a time picks samples](no-test-of-time-picks-samples.md). **Superseded** by [A short list of shapes](a-short-list-of-shapes.md).
 - [Times compare by the microsecond](times-compare-by-the-microsecond.md)
+- [Time-weighted aggregates weigh stored instants](weighing-stored-instants.md)
 
 ## InfluxQL and alerts
 
 - [InfluxQL over SQL's plans](influxql-over-sql-plans.md)
 - [Alerts without a lock](alerts-without-a-lock.md)
+- [When an alarm ends](when-an-alarm-ends.md)
 
 ## Scale
 

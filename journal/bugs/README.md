@@ -23,6 +23,8 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Upgrades](#upgrades)
 - [Tokens and credentials](#tokens-and-credentials)
 - [Commands and the console](#commands-and-the-console)
+- [Alerts](#alerts)
+- [InfluxQL](#influxql)
 - [Tests and reviews](#tests-and-reviews)
 
 ## Writes and retries
@@ -74,6 +76,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Two checks that forgot their keys](two-checks-that-forgot-their-keys.md) (`NanosecondsTest`, `InsertSelectTest`)
 - [Two Prometheus series became one](two-prometheus-series-became-one.md) (`SampleEncoderTest`)
 - [Upserts passed the quotas](upserts-passed-the-quotas.md) (`QuotasTest`)
+- [One log message cost the rest of its batch](one-message-cost-the-rest-of-its-batch.md) (`LineParserTest`, `ImportExportTest`)
 
 ## Deletes, updates and upserts
 
@@ -125,6 +128,10 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Masks that kept a whole list](masks-that-kept-a-whole-list.md) (`CorrectionMemoryTest`)
 - [Small updates made every scan slow](small-updates-made-scans-slow.md) (`CorrectionTest`, `MaskIndexTest`)
 - [Ties under an aggregate](ties-under-an-aggregate.md) (`LimitsTest`)
+- [A correction lost the order below its LIMIT](a-correction-lost-the-order-below-its-limit.md) (`CorrectedLimitsTest`)
+- [A large copy took a key twice](a-large-copy-took-a-key-twice.md) (`InsertSelectTest`)
+- [Gathering a tenant emptied the nodes that then needed a refill](gathering-emptied-the-lightest-nodes.md) (`BalancingTest`)
+- [A new leader held a table for 20 s after a DELETE without a condition](new-leader-held-a-table-that-was-being-emptied.md) (`EmptyingTest`)
 
 ## Schema changes, blocks and locks
 
@@ -177,6 +184,9 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [The recipe for swapping tables forgot materialized views](the-swap-recipe-forgot-materialized-views.md) (`SwapRecipeTest`)
 - [The recipe for swapping tables lost rows](the-swap-recipe-lost-rows.md) (`SwapRecipeTest`, `BlockCommitTest`)
 - [The recipe for swapping tables preferred defaults](the-swap-recipe-preferred-defaults.md) (`SwapRecipeTest`)
+- [A commit lost its staged rows](a-commit-lost-its-staged-rows.md) (`StagedRowsTest`)
+- [A failed keyed block destroyed later rows](a-failed-keyed-block-destroyed-later-rows.md) (`OverlapsTest`)
+- [A wait for a lock or a scan renewed a statement's limit](waits-renewed-a-statements-limit.md) (`ReplyTimeTest`)
 
 ## Defaults and constraints
 
@@ -239,6 +249,11 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A migration always conflicted while rows expired](rows-that-expired-during-a-block.md) (`ExpiryBoundariesTest`)
 - [Rows that expired during a correction](rows-that-expired-during-a-correction.md) (`ExpiryBoundariesTest`)
 - [Upserts after a longer TTL were lost](upserts-after-a-longer-ttl-were-lost.md) (`AdmissionTest`)
+- [A longer window reopened a dropped table's TTL](a-longer-window-reopened-a-dropped-tables-ttl.md) (`MistakenExpiryTest`)
+- [A slow clock turned the stored time back](a-slow-clock-turned-the-stored-time-back.md) (`WrongClockTest`)
+- [A materialized view kept what a correction changed, without a word](a-view-kept-what-a-correction-changed.md) (`SparedBucketsTest`)
+- [A write landed after its 503 on a slewed clock](a-write-landed-late-on-a-slewed-clock.md) (`HeldWriteTest`)
+- [One machine counted as three clocks](one-machine-counted-as-three-clocks.md) (`WrongClockTest`, `HostLabelTest`)
 
 ## Queries and views
 
@@ -278,6 +293,9 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [An as-of join took the far end of its range](the-far-end-of-an-as-of-range.md) (`WrappedQueriesTest`, `StatedMeaningTest`)
 - [The word "today" in a text](the-word-today-in-a-text.md) (`RepeatedInsertTest`)
 - [Views that the catalog did not count](views-that-the-catalog-did-not-count.md) (`CatalogSizeTest`)
+- [A dropped database gave a 500](a-dropped-database-gave-a-500.md) (`StatementPairsTest`)
+- [A left join with no rows on its small side got a 500](a-lookup-in-no-rows.md) (`EmptyLookupTest`)
+- [An as-of join at a constant time gave the oldest row](an-as-of-join-at-a-constant-time.md) (`AsOfBoundsTest`)
 
 ## Time-weighted aggregates and filled gaps
 
@@ -300,6 +318,12 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Several series weighed as one](series-weighed-as-one.md) (`WrappedQueriesTest`, `StatedMeaningTest`)
 - [Tests that hid a stretch of time](tests-that-hid-a-stretch-of-time.md) (`HiddenTimesTest`)
 - [The wrong sample next to a range](the-wrong-sample-next-to-a-range.md) (`WrappedQueriesTest`)
+- [A range in each branch of a UNION was refused](a-range-in-each-branch-of-a-union.md) (`TimeWeightedTest`, `WeighingLawsTest`)
+- [A subquery as the bound in a LEFT JOIN was refused](a-subquery-as-bound-in-a-left-join.md) (`TimeWeightedTest`, `WeighingLawsTest`)
+- [A time-weighted total changed with its zone or shift](a-total-in-another-zone.md) (`WeighingLawsTest`, `TimeWeightedTest`)
+- [A UNION lost the samples next to its range](a-union-lost-its-edge-samples.md) (`WeighingLawsTest`)
+- [A value held past its stale marker](a-value-held-past-its-stale-marker.md) (`StaleMarkersTest`, `ComputedMarkersTest`, `StaleMarkerVersionsTest`)
+- [One time-weighted aggregate excused another](one-aggregate-excused-another.md) (`TimeWeightedTest`)
 
 ## Nanoseconds over PostgreSQL
 
@@ -314,6 +338,10 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [EXCEPT missed the times that a driver sent](except-missed-sent-times.md) (`NanosecondsTest`)
 - [Functions that missed sent times](functions-that-missed-sent-times.md) (`NanosecondsTest`)
 - [Sent times in a WITH that is used twice](sent-times-in-a-shared-with.md) (`StatedMeaningTest`)
+- [A copied row overwrote its neighbour](a-copied-row-overwrote-its-neighbour.md) (`NanosecondsTest`)
+- [A correction took one event for another](a-correction-took-one-event-for-another.md) (`NanosecondsTest`, `MicrosecondModelTest`)
+- [Groups and sorts disagreed with comparisons of times](groups-and-sorts-disagreed-with-comparisons.md) (`MicrosecondKeysTest`, `NanosecondsTest`, `MicrosecondPlansTest`)
+- [Groups by the microsecond merged events](groups-by-the-microsecond-merged-events.md) (`NanosecondsTest`)
 
 ## PostgreSQL clients
 
@@ -386,6 +414,13 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Parquet's text did not fill an integer tag](parquet-text-did-not-fill-an-integer-tag.md) (`DeclaredTablesTest`)
 - [The import's check of UNIQUE ignored the order of rows](the-check-of-unique-ignored-order.md) (`DeclaredTablesTest`)
 - [Two exports did not import](two-exports-did-not-import.md) (`DeclaredTablesTest`)
+- [A broken CSV looked whole over HTTP/1.0](a-broken-csv-looked-whole-over-http-1-0.md) (`ResultFilesTest`)
+- [An export gave up at a short outage](an-export-gave-up-at-a-short-outage.md) (`RetryTest`)
+- [An import misread numbers and years](an-import-misread-numbers-and-years.md) (`CsvValuesTest`, `DeclaredTablesTest`)
+- [An import missed a new table's TTL](an-import-missed-a-new-tables-ttl.md) (`ImportExportTest`)
+- [An import passed over its options](an-import-passed-over-its-options.md) (`ImportExportTest`, `ResultFilesTest`)
+- [An InfluxDB dump did not import whole](an-influxdb-dump-did-not-import-whole.md) (`ImportExportTest`, `LineParserTest`)
+- [The guide for InfluxDB left forecasts behind](the-influxdb-guide-left-forecasts-behind.md) (`InfluxGuideTest`)
 
 ## Backups and the archive
 
@@ -422,6 +457,26 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Rows moved past a backup](rows-moved-past-a-backup.md) (`BackupsUnderChangeTest`)
 - [The text of a restored view names the original database](the-text-of-a-restored-view.md) (`ViewsTest`)
 - [A twice-restored table refused writes](twice-restored-table-refused-writes.md) (`WholeBackupTest`)
+- [A host without the mount split the archive](a-bare-mount-point-split-the-archive.md) (`ArchiveMishapsTest`, `ArchiveOnBadStoresTest`)
+- [A cancellation made two sites serve, and `forget` stopped a live archive](a-cancellation-made-two-sites-serve.md) (`HandOverTest`, `ArchiveTest`)
+- [Large commits made a chain that no heap held](a-chain-larger-than-a-heap.md) (`ArchiveMishapsTest`, `EarlierArchiveTest`)
+- [A keyed statement ran again at the next site](a-keyed-statement-ran-again-at-the-next-site.md) (`HandOverTest`, `InheritedKeysTest`)
+- [A lost file passed the lag and a hand-over](a-lost-archive-file-went-unnoticed.md) (`ArchiveMishapsTest`, `ArchiveOnBadStoresTest`)
+- [A moment amid a restore had its database, empty](a-moment-amid-a-restore.md) (`ArchiveFoldersTest`)
+- [A refused write landed after a cancelled hand-over](a-refused-write-landed-after-a-cancelled-hand-over.md) (`SiteChangeUnderFaultsTest`, `HandOverTest`)
+- [A restore refused collectors' lines for good](a-restore-refused-collectors-for-good.md) (`ArchiveFoldersTest`)
+- [A silent bucket stopped flushes and recent queries](a-silent-bucket-stopped-flushes.md) (`AttachTest`)
+- [A slewed clock tore checkpoints](a-slewed-clock-tore-checkpoints.md) (`CheckpointOrderTest`, `LeaderClockTest`)
+- [An empty `--at` restored the latest moment](an-empty-at-restored-the-latest-moment.md) (`S3ArchiveTest`)
+- [`archive start` cut the keep to 14 days](archive-start-cut-the-keep.md) (`ArchiveFoldersTest`)
+- [Gaps opened without their documented causes](gaps-without-their-causes.md) (`ArchiveMishapsTest`, `ArchiveOnBadStoresTest`)
+- [One node without the bucket stopped the archive](one-node-stopped-the-archive.md) (`ArchiveMishapsTest`, `ArchiveOnBadStoresTest`)
+- [A step of the leader's clock gave another moment](the-archive-believed-the-leaders-clock.md) (`ArchiveClocksTest`)
+- [The catalog overtook a stray stamp](the-catalog-overtook-a-stray-stamp.md) (`ArchiveMishapsTest`)
+- [The console hid a hand-over](the-console-hid-a-hand-over.md) (`ConsoleArchiveTest`)
+- [The old site answered from stale rows, and dropped tokens alone](the-old-site-answered-from-stale-rows.md) (`HandOverTest`, `S3ArchiveTest`)
+- [Backups to many folders used up a host's threads](threads-for-each-folder.md) (`PlaceThreadsTest`)
+- [A copy, or a return to a cold copy, shared a history](two-pasts-in-one-history.md) (`ArchiveMishapsTest`, `ArchiveOnBadStoresTest`)
 
 ## Copies of a cluster
 
@@ -461,6 +516,13 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [An accepted loss undid a DELETE](an-accepted-loss-undid-a-delete.md) (`LostFlushTest`, `LostPromiseTest`)
 - [Rows that were seen after an accepted loss vanished later](rows-seen-after-an-accepted-loss-vanished.md) (`LostFlushTest`)
 - [Three coordinators lost splits and withdrawals at an accepted loss](three-coordinators-lost-splits-and-withdrawals.md) (`LostPromiseTest`, `WithdrawnWritesTest`)
+- [A late arbiter undid an accepted loss](a-late-arbiter-undid-an-accepted-loss.md) (`ErasTest`)
+- [An accepted loss believed a clock in doubt](an-accepted-loss-believed-a-doubted-clock.md) (`LoneHostTimeTest`)
+- [An accepted loss purged an undropped table](an-accepted-loss-purged-an-undropped-table.md) (`SalvageTest`)
+- [An accepted loss showed a purged table as empty](an-accepted-loss-showed-a-purged-table-as-empty.md) (`SalvageTest`)
+- [An accepted loss waited for a removed disk node](an-accepted-loss-waited-for-a-removed-disk.md) (`SalvageTest`)
+- [An accepted loss went on beside a cut](an-accepted-loss-went-on-beside-a-cut.md) (`SalvageTest`)
+- [Procedures ran before the salvage](procedures-ran-before-the-salvage.md) (`LossAmidProceduresTest`)
 
 ## Disks, logs and objects
 
@@ -538,6 +600,9 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [The Raft log's folder](the-raft-logs-folder.md) (`LogFolderTest`)
 - [Three waits of pacts](three-waits-of-pacts.md) (`AbsencesTest`)
 - [Voters deferred to a leader that could not win](voters-deferred-to-a-cut-off-leader.md) (`PartlyCutLeaderTest`)
+- [A rejecting firewall left two coordinators without a leader](a-rejecting-firewall-left-two-coordinators-without-a-leader.md) (`AbsencesTest`)
+- [A restart soon after a coordinator's death stopped all failovers](a-restart-soon-after-a-coordinators-death.md) (`AbsencesTest`)
+- [Leaders kept changing where leading fills a host's link](leaders-kept-changing-on-a-full-link.md) (`DoubtfulHostTest`)
 
 ## Health and failover
 
@@ -562,6 +627,17 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Relief by an incomplete survey](relief-by-an-incomplete-survey.md) (`RecoveryTest`)
 - [Retries fed themselves on the leader's link](retries-that-fed-themselves.md) (`NarrowLinkTest`, `SwampedLeaderTest`)
 - [Uneven faults stopped service](uneven-faults-stopped-service.md) (`UnevenFaultsTest`, `RackRisksTest`)
+- [A hold ran on while disks were full](a-hold-ran-on-while-disks-were-full.md) (`AlertsTest`)
+- [One late answer gave a node its time for orders anew](a-late-answer-renewed-the-time-for-orders.md) (`BusyNodesTest`)
+- [A second look moved the wrong ends](a-second-look-moved-the-wrong-ends.md) (`HeldAlarmsTest`)
+- [On full disks, a silent node was never failed over](full-disks-stopped-failovers-of-silent-nodes.md) (`StandingConditionsTest`)
+- [A late leader counted serving regions as unavailable](late-leader-counted-regions-as-unavailable.md) (`OutageReportTest`)
+- [A path that lost large packets stopped queries for good](path-without-large-packets-stopped-queries.md) (`StandingConditionsTest`, `NettyNetworkTest`)
+- [A query waited 10 s for a greeting that was lost](query-waited-for-a-lost-greeting.md) (`NettyNetworkTest`)
+- [Orderly restarts on full disks stopped a region's compactions for an hour](restarts-were-counted-against-refused-rewrites.md) (`FullDisksTest`)
+- [Restored regions waited 15 s for a stalled disk node](restored-regions-waited-for-a-stalled-disk.md) (`HedgedReadsTest`)
+- [Retired hosts looked like a split to each new leader](retired-hosts-looked-like-a-split.md) (`StandingConditionsTest`)
+- [Each stall of a slow node counted as a relapse](stalls-of-a-slow-node-counted-as-relapses.md) (`DoubtfulHostTest`)
 
 ## Memory and overload
 
@@ -596,6 +672,17 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Unfinished heads shut out valid requests](unfinished-heads-shut-out-valid-ones.md) (`TenantMemoryTest`)
 - [Unread files of the console killed a gateway](unread-console-files-killed-a-gateway.md) (`TenantMemoryTest`)
 - [Replies that nobody read killed disk nodes](unread-replies-killed-disk-nodes.md) (`UnsentRepliesTest`, `WorkLimitTest`)
+- [A starved owner's answers never counted](a-starved-owners-answers-never-counted.md) (`RestlessHostsTest`)
+- [A tenant stayed paced for good](a-tenant-stayed-paced-for-good.md) (`LoadMixTest`)
+- [A flush of a wide, sparse table stopped other tenants' writes](flush-of-a-sparse-table.md) (`SparseTableTest`)
+- [Gateways evicted each other's pages of the catalog](gateways-evicted-each-others-catalog-pages.md) (`CatalogSizeTest`)
+- [The index of a kept log killed all disk nodes](index-of-a-kept-log.md) (`LongLogTest`, `LogFaultsTest`)
+- [A large node's tail killed each smaller heir](long-tail-on-smaller-heirs.md) (`LongTailTest`, `LessMemoryTest`, `LongTailCopiesTest`)
+- [New series under a dashboard killed the owner and its heirs](new-series-under-a-dashboard.md) (`NewSeriesTest`)
+- [A large quota of series killed its gateway](quota-of-series-killed-its-gateway.md) (`ActiveSeriesTest`)
+- [After UNDROP, the quota of series refused the table's own](undrop-used-up-the-quota-of-series.md) (`QuotasTest`)
+- [What raising every size on the smallest heaps showed](what-the-smallest-heaps-showed.md) (`SmallestHeapsTest`)
+- [Wide queries were refused for good on a half-idle cluster](wide-queries-gave-way-for-nothing.md) (`LoadMixTest`)
 
 ## Upgrades
 
@@ -623,6 +710,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A dropped token kept its locks](dropped-token-kept-its-locks.md) (`LockLeaseTest`)
 - [Rights to what did not exist](rights-to-what-did-not-exist.md) (`CatalogQueriesTest`, `AccessTest`)
 - [A token's drop succeeded behind a rejecting firewall](token-drop-behind-rejecting-firewall.md) (`DroppedTokenTest`)
+- [A time-out told a tenant of another's database](a-time-out-told-of-another-tenants-database.md) (`RunningQueriesTest`)
 
 ## Commands and the console
 
@@ -663,6 +751,36 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [The shell ignored AUTOCOMMIT](the-shell-ignored-autocommit.md) (`SqlShellTest`)
 - [The shell ran on after SET autocommit = off](the-shell-ran-on-after-set-autocommit.md) (`SqlShellTest`)
 - [`cluster up` did not say that its nodes ran](up-did-not-say-that-nodes-ran.md) (`FullDiskStartTest`)
+- [A host kept a coordinator that had moved](a-host-kept-a-coordinator-that-had-moved.md) (`HostLabelTest`)
+- [Outgoing connections took the ports that Tallow had picked](outgoing-connections-took-picked-ports.md) (`PortsTest`)
+
+## Alerts
+
+- [A burst of alarms jammed a narrow link](a-burst-jammed-a-narrow-link.md) (`AlertLimitsTest`)
+- [A restart after a swap resolved an alarm](a-restart-after-a-swap-resolved-an-alarm.md) (`HeldAlarmsTest`)
+- [A storm's alarms never ended](a-storms-alarms-never-ended.md) (`AlertLimitsTest`)
+- [A write token raised and resolved alarms](a-write-token-raised-alarms.md) (`AlertHistoryTest`)
+- [Alarms lost their keys, rows and columns](alarms-lost-their-keys-rows-and-columns.md) (`AlertsTest`, `AlertLimitsTest`)
+- [Alerts stopped with their four gateways](alerts-stopped-with-their-four-gateways.md) (`AlertLimitsTest`)
+- [An alert killed every gateway](an-alert-killed-every-gateway.md) (`AlertLimitsTest`)
+- [An alert's run stalled its gateways](an-alerts-run-stalled-its-gateways.md) (`AlertLimitsTest`)
+- [FOR defeated Alertmanager's group_wait](for-defeated-group-wait.md) (`AlertLimitsTest`)
+- [Half an emoji broke the list of alarms](half-an-emoji-broke-the-list-of-alarms.md) (`AlertsTest`)
+- [Orderly stops held an alert back](orderly-stops-held-an-alert-back.md) (`AlertLimitsTest`)
+- [Restarts made firing alarms pending](restarts-made-firing-alarms-pending.md) (`AlertHistoryTest`, `HeldAlarmsTest`)
+- [The Alerts page looked all clear](the-alerts-page-looked-all-clear.md) (`ConsoleTest`, `AlertsTest`)
+- [The history lacked a state](the-history-lacked-a-state.md) (`AlertHistoryTest`)
+- [The manual's alerts watched nothing](the-manuals-alerts-watched-nothing.md) (`DocumentedSqlTest`, `SwapRecipeTest`, `AlertsTest`)
+- [True alarms resolved](true-alarms-resolved.md) (`HeldAlarmsTest`, `WithheldRowsTest`)
+- [Two spikes fired an alert after a failed run](two-spikes-fired-an-alert-after-a-failed-run.md) (`HeldAlarmsTest`)
+
+## InfluxQL
+
+- [A drop took unrelated databases](a-drop-took-unrelated-databases.md) (`AgainstInfluxDbTest`)
+- [Options of InfluxDB's clients were refused or misread](influxdb-clients-options-were-refused.md) (`AgainstInfluxDbTest`, `ClientsTest`, `OwnAnswersTest`)
+- [InfluxQL differed from InfluxDB where the random comparison never went](influxql-differed-where-the-generator-never-went.md) (`AgainstInfluxDbTest`, `OwnAnswersTest`)
+- [InfluxQL's DROP DATABASE kept the database's other policies](influxql-drop-database-kept-its-policies.md) (`AgainstInfluxDbTest`)
+- [One InfluxQL request could kill or freeze its gateway](influxql-planning-had-no-limits.md) (`InfluxQlGuardsTest`)
 
 ## Tests and reviews
 

@@ -296,6 +296,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A dropped database gave a 500](a-dropped-database-gave-a-500.md) (`StatementPairsTest`)
 - [A left join with no rows on its small side got a 500](a-lookup-in-no-rows.md) (`EmptyLookupTest`)
 - [An as-of join at a constant time gave the oldest row](an-as-of-join-at-a-constant-time.md) (`AsOfBoundsTest`)
+- [Other filters decided an as-of join](other-filters-decided-an-as-of-join.md) (`AsOfBoundsTest`)
 
 ## Time-weighted aggregates and filled gaps
 
@@ -459,6 +460,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A twice-restored table refused writes](twice-restored-table-refused-writes.md) (`WholeBackupTest`)
 - [A host without the mount split the archive](a-bare-mount-point-split-the-archive.md) (`ArchiveMishapsTest`, `ArchiveOnBadStoresTest`)
 - [A cancellation made two sites serve, and `forget` stopped a live archive](a-cancellation-made-two-sites-serve.md) (`HandOverTest`, `ArchiveTest`)
+- [A failed cancellation still counted](a-failed-cancellation-still-counted.md) (`HandOverTest`)
 - [Large commits made a chain that no heap held](a-chain-larger-than-a-heap.md) (`ArchiveMishapsTest`, `EarlierArchiveTest`)
 - [A keyed statement ran again at the next site](a-keyed-statement-ran-again-at-the-next-site.md) (`HandOverTest`, `InheritedKeysTest`)
 - [A lost file passed the lag and a hand-over](a-lost-archive-file-went-unnoticed.md) (`ArchiveMishapsTest`, `ArchiveOnBadStoresTest`)

@@ -225,6 +225,30 @@ final class HandOverTest extends SqlStage {
   }
 
   @Test
+  @ExpectedToFail("A repeated hand-over keeps its number, whose outcome already says cancelled")
+  void aCancellationThatFailedAfterItsUploadSpoilsNoLaterHandOver() {
+    begin();
+    handOver();
+    stage
+        .leader()
+        .reachOutsideBy(work ->
+            () -> {
+              Object result = work.call();
+              if (archive.files().stream()
+                  .anyMatch(file -> file.toString().contains("/hand-over-"))) {
+                throw new IOException("the store's answer was lost");
+              }
+              return result;
+            });
+    assertThat(stage.run(new Operation.CancelHandOver(number())).failure()).isNotNull();
+    stage.leader().reachOutsideBy(work -> work);
+
+    Wish named = handOver();
+    var second = new StageArchive(new Stage(2), archive.folder());
+    assertThat(second.tryRestore(DATABASE, DATABASE, named, Ttl.KEEP)).isEmpty();
+  }
+
+  @Test
   void aLeaderWithoutTheMountTakesNothingOver() throws IOException {
     run("DROP DATABASE north", tableWithTtl("none"), days(1, 10));
     var share = new Share(root);

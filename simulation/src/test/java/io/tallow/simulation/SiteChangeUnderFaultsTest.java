@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.procedure.Failure;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.ArchiveState;
 import io.tallow.wire.ArchiveState.HandOver;
@@ -143,10 +144,11 @@ final class SiteChangeUnderFaultsTest {
     List<Integer> answered = run.tenants.stream().map(each -> each.history().size() - 1).toList();
     run.world.runFor(Duration.ofSeconds(5));
     int logged = loggedAfterwards[0];
-    finish(
-        run,
-        new Operation.CancelHandOver(
-            run.cluster.committedState().archive().handOver().number(), true));
+    long number = run.cluster.committedState().archive().handOver().number();
+    assertThat(failureOf(run, new Operation.CancelHandOver(number)))
+        .asString()
+        .contains("another site has taken over");
+    finish(run, new Operation.CancelHandOver(number, true));
     run.finish();
     assertThat(logged).as(Invariant.A_HAND_OVER_LOSES_NOTHING.name()).isZero();
     for (int i = 0; i < answered.size(); i++) {
@@ -177,6 +179,10 @@ final class SiteChangeUnderFaultsTest {
   }
 
   private static void finish(Simulation run, Operation operation) {
+    assertThat(failureOf(run, operation)).isNull();
+  }
+
+  private static Failure failureOf(Simulation run, Operation operation) {
     var request =
         new AdminRequest.StartOperation(operation, "operation " + operation.toString().hashCode());
     long[] id = {0};
@@ -187,7 +193,7 @@ final class SiteChangeUnderFaultsTest {
                 .askARunningGateway(request)
                 .thenApply(started -> (id[0] = started.id()) != 0));
     await(run, operation, () -> run.cluster.committed().ledger().result(id[0]) != null);
-    assertThat(run.cluster.committed().ledger().result(id[0]).failure()).isNull();
+    return run.cluster.committed().ledger().result(id[0]).failure();
   }
 
   private static void await(Simulation run, Object what, BooleanSupplier condition) {

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which inequality of an as-of join decides, where one of its times is a constant. */
 class AsOfBoundsTest {
@@ -63,6 +64,21 @@ class AsOfBoundsTest {
                 "SELECT power FROM %s ASOF JOIN fleet p ON %s AND p.time > checked - INTERVAL '9 days'"
                     .formatted(FARMS, first)))
         .hasMessageContaining("as in p.time <= s.time");
+  }
+
+  @Test
+  @ExpectedToFail("A subquery that reads neither side counts as a value of the left row")
+  void aComparisonWithAConstantSubqueryOnlyFilters() {
+    theNearestRowIsFound(
+        "FARMS ASOF JOIN fleet p ON power > (SELECT 0) AND p.time <= checked", "3");
+  }
+
+  @Test
+  @ExpectedToFail("A bound on another column keeps the constant from ending the range")
+  void aFilterThatEveryRowPassesChangesNothing() {
+    theNearestRowIsFound(
+        "FARMS ASOF JOIN fleet p ON p.time <= now() AND p.time >= since AND power <= length(v.farm)",
+        "3");
   }
 
   @Test

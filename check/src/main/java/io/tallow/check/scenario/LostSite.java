@@ -8,6 +8,7 @@ import io.tallow.check.faults.Injector.Active;
 import io.tallow.check.faults.Node;
 import io.tallow.check.faults.Node.Role;
 import io.tallow.check.faults.Testbed;
+import io.tallow.check.promises.history.Call;
 import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.Admin;
 import io.tallow.check.promises.load.Gateways;
@@ -77,6 +78,7 @@ final class LostSite extends Scenario {
     run.say(lostHost.end().describe());
     run.awaitHealth();
     long archived = watch.look();
+    run.workload().expectLongOutage();
     Active lostSite = run.faults().begin(FaultKind.KILL, testbed.nodes());
     long lost = RunClock.now();
 
@@ -116,12 +118,13 @@ final class LostSite extends Scenario {
     Pause.until("the fetches", Run.RECOVERY_LIMIT, () -> admin.unfinishedProcedures().isEmpty());
     loseLargestFile(testbed.dataFolder().resolve("archive/data/histories/" + history + "/files"));
     Set<Long> acknowledged = handOverAmidWrites(gateways, admin);
-    run.expect(
-        !gateways
+    Call refused =
+        gateways
             .once(gateways.next(), client -> client.sql(COUNTER, "SELECT n FROM counted"))
-            .call()
-            .succeeded(),
-        "a site that had handed over still answered a query");
+            .call();
+    run.expect(
+        !refused.succeeded() && refused.error().contains("hands over to another site"),
+        "a site that had handed over did not refuse a query for that: " + refused.describe());
     testbed.replaceWithAThirdSite(second);
     awaitNodes(admin, second);
     admin.order("restore?all=true&attach=true&ttl=keep&history=%s&%s".formatted(history, folder));

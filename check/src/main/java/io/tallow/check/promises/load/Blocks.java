@@ -28,6 +28,7 @@ final class Blocks {
   private final AtomicLong known = new AtomicLong();
 
   private long committed;
+  private volatile boolean mayOutlastItsHold;
 
   Blocks(Gateways gateways, Recorder recorder, String database) {
     this.gateways = gateways;
@@ -42,6 +43,10 @@ final class Blocks {
     }
     gateways.execute(database, "INSERT INTO live VALUES ('parity', 0)");
     gateways.execute(database, "INSERT INTO spare VALUES ('parity', 1)");
+  }
+
+  void expectLongOutage() {
+    mayOutlastItsHold = true;
   }
 
   /** Calls must not overlap. A block that is refused is sent again by the next one. */
@@ -69,9 +74,11 @@ final class Blocks {
    * {@link Upkeep} cancels procedures, a long fault can cost staged rows or outlast a hold, and an
    * old cluster has no blocks.
    */
-  private static boolean isExcused(Call call) {
+  private boolean isExcused(Call call) {
     boolean outlastedItsHold =
-        call.end() - call.start() > 20 * RunClock.SECOND && call.error().contains("within 20 s");
+        mayOutlastItsHold
+            && call.end() - call.start() > 20 * RunClock.SECOND
+            && call.error().contains("within 20 s");
     return !call.undecided()
         && (outlastedItsHold
             || Stream.of("cancel", "discarded", "one statement", "cluster version")

@@ -754,6 +754,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [The shell ran on after SET autocommit = off](the-shell-ran-on-after-set-autocommit.md) (`SqlShellTest`)
 - [`cluster up` did not say that its nodes ran](up-did-not-say-that-nodes-ran.md) (`FullDiskStartTest`)
 - [A host kept a coordinator that had moved](a-host-kept-a-coordinator-that-had-moved.md) (`HostLabelTest`)
+- [An emptied coordinator asked old addresses for its era](an-emptied-coordinator-asked-old-addresses.md) (`MovedCoordinatorsTest`)
 - [Outgoing connections took the ports that Tallow had picked](outgoing-connections-took-picked-ports.md) (`PortsTest`)
 
 ## Alerts

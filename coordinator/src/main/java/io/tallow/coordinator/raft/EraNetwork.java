@@ -2,6 +2,7 @@ package io.tallow.coordinator.raft;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
@@ -11,10 +12,13 @@ import io.tallow.wire.RaftRequest.AskStandingInEra;
 import io.tallow.wire.RaftRequest.Deliver;
 import io.tallow.wire.RaftRequest.DeliverInEra;
 import io.tallow.wire.RaftRequest.EraStanding;
+import io.tallow.wire.RaftRequest.Sender;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -30,6 +34,7 @@ final class EraNetwork implements Network {
   private final Network network;
   private final LongSupplier era;
   private final Runnable onOtherEra;
+  private final Map<String, Address> callers = new HashMap<>();
   private @Nullable Handler member;
 
   /** {@code onOtherEra} runs whenever a peer refuses this member for its era. */
@@ -48,6 +53,11 @@ final class EraNetwork implements Network {
           case DeliverInEra(long theirs, Deliver delivery) -> pass(theirs, delivery);
           default -> pass(isFromAMember(request) ? 0 : era.getAsLong(), request);
         });
+  }
+
+  /** Where a peer last called from, since it may have moved and no member may run here yet. */
+  Address addressOf(Peer peer) {
+    return callers.getOrDefault(peer.name(), peer.address());
   }
 
   @Override
@@ -74,6 +84,9 @@ final class EraNetwork implements Network {
   }
 
   private CompletableFuture<?> pass(long theirs, Request<?> request) {
+    if (request instanceof AskStanding question && question.sender() instanceof Sender sender) {
+      callers.put(sender.name(), sender.address());
+    }
     if (member == null) {
       return failedFuture(new TallowException(ErrorCode.UNAVAILABLE, "the member is starting"));
     }

@@ -272,7 +272,8 @@ final class Eras {
     return CompletableFuture.allOf(
             config.others().stream()
                 .map(peer ->
-                    ask(peer.address()).thenAccept(answer -> answers.put(peer.name(), answer)))
+                    ask(network.addressOf(peer))
+                        .thenAccept(answer -> answers.put(peer.name(), answer)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> answers);
   }

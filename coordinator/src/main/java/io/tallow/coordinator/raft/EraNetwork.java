@@ -84,7 +84,8 @@ final class EraNetwork implements Network {
   }
 
   private CompletableFuture<?> pass(long theirs, Request<?> request) {
-    if (request instanceof AskStanding question && question.sender() instanceof Sender sender) {
+    if (request instanceof AskStanding question && question.sender() != null) {
+      Sender sender = question.sender();
       callers.put(sender.name(), sender.address());
     }
     if (member == null) {

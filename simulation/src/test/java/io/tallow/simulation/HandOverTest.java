@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.procedure.Failure;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.ArchiveState.Phase;
@@ -21,11 +22,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hand-over leaves nothing acknowledged out of the archive (S30). */
 final class HandOverTest extends SqlStage {
   private static final String REFUSAL = "hands over to another site";
+  private static final String TAKEN = "another site has taken over, and";
 
   @TempDir Path root;
   private StageArchive archive;
@@ -225,27 +229,159 @@ final class HandOverTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail("A repeated hand-over keeps its number, whose outcome already says cancelled")
   void aCancellationThatFailedAfterItsUploadSpoilsNoLaterHandOver() {
     begin();
     handOver();
+    failToCancel().run();
+
+    Wish named = handOver();
+    var second = new StageArchive(new Stage(2), archive.folder());
+    assertThat(second.tryRestore(DATABASE, DATABASE, named, Ttl.KEEP)).isEmpty();
+    assertThat(cancel()).contains(TAKEN);
+  }
+
+  /** The upload lands before the step of that number. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 1", "true, 2", "true, 3", "false, 0", "false, 2", "false, 3"})
+  void oneSiteServesWheneverAFailedCancellationLands(boolean handsOverAgain, int landsAt) {
+    begin();
+    handOver();
+    Runnable upload = failToCancel();
+    var second = new StageArchive(new Stage(2), archive.folder());
+    Wish[] wish = {archive.latest()};
+    List<Runnable> steps =
+        new ArrayList<>(
+            List.of(
+                () -> wish[0] = handsOverAgain ? handOver() : wish[0],
+                () -> second.restore(DATABASE, DATABASE, wish[0], Ttl.KEEP),
+                () -> assertThat(cancel()).contains(TAKEN),
+                () -> assertThat(cancel()).contains(TAKEN)));
+    steps.add(landsAt, upload);
+    steps.forEach(Runnable::run);
+    assertRefusals();
+  }
+
+  @Test
+  void aRepeatedHandOverForgetsNoTakeover() {
+    begin();
+    new StageArchive(new Stage(2), archive.folder())
+        .restore(DATABASE, DATABASE, handOver(), Ttl.KEEP);
+    assertThat(cancel()).contains(TAKEN);
+    handOver();
+    assertThat(cancel()).contains(TAKEN);
+  }
+
+  @Test
+  void aCancellationAfterAFailedOneStopsARestoreThatBeganBetweenThem() {
+    begin();
+    handOver();
+    failToCancel().run();
+    Stage there = new Stage(2);
+    var release = there.cluster.holdStorageRequests(ArchiveRequest.RecoverRegion.class::isInstance);
+    var restore =
+        new Operation.Restore(
+            DATABASE, "" + archive.folder(), Ttl.KEEP, 0, null, archive.latest(), true);
+    long id = there.await(there.start(restore)).id();
+    there.until("its copies", () -> there.isAt("restore", "copy"));
+
+    assertThat(cancel()).isEmpty();
+    release.complete(null);
+    there.until("its end", () -> there.ledger().result(id) != null);
+    assertThat(there.ledger().result(id).failure()).asString().contains("was cancelled");
+  }
+
+  @Test
+  void aCancellationThatAHandOverOvertakesFails() {
+    begin();
+    handOver();
+    var release = new CompletableFuture<Void>();
+    stage.leader().holdOutsideUntil(release);
+    long id = stage.await(stage.start(new Operation.CancelHandOver(number()))).id();
+    stage.world.runFor(Duration.ofSeconds(1));
+    stage.await(stage.start(new Operation.HandOver()));
+    stage.world.runFor(Duration.ofSeconds(1));
+    release.complete(null);
+    stage.until("its end", () -> stage.ledger().result(id) != null);
+    assertThat(stage.ledger().result(id).failure()).asString().contains("another hand-over");
+    assertRefusals();
+  }
+
+  @Test
+  void aCancellationStopsARestoreOfAllThatHasOnlyBeenLookedUp() {
+    begin();
+    Wish named = handOver();
+    Stage there = new Stage(2);
+    new TextClient(there.world, there.cluster).decide("north", "DROP DATABASE north");
+    String folder = "" + archive.folder();
+    var found = there.await(there.ask(new AdminRequest.FindCheckpoint(folder, named)));
+    assertThat(cancel()).isEmpty();
+    var restore = Operation.RestoreAll.of(found, named, folder, Ttl.KEEP, true);
+    assertThat(there.run(restore).failure()).asString().contains("was cancelled");
+  }
+
+  @Test
+  void aSiteWhoseUploadFailsDoesNotServeBeforeItIsRecorded() {
+    begin();
+    Wish named = handOver();
+    Stage there = new Stage(2);
+    there
+        .leader()
+        .reachOutsideBy(work ->
+            () -> {
+              List<Path> before = outcomes();
+              Object result = work.call();
+              for (Path file : outcomes()) {
+                if (!before.contains(file)) {
+                  Files.delete(file);
+                  throw new IOException("Input/output error");
+                }
+              }
+              return result;
+            });
+    var restore =
+        new Operation.Restore(DATABASE, "" + archive.folder(), Ttl.KEEP, 0, null, named, false);
+    long id = there.await(there.start(restore)).id();
+    there.world.runFor(Duration.ofSeconds(30));
+    assertThat(there.isAt("restore", "commit")).isTrue();
+
+    there.leader().reachOutsideBy(work -> work);
+    there.until("its end", () -> there.ledger().result(id) != null);
+    assertThat(there.ledger().result(id).failure()).isNull();
+    assertThat(cancel()).contains(TAKEN);
+  }
+
+  /** Gives the upload, which the store has yet to carry out. */
+  private Runnable failToCancel() {
+    Path late = root.resolve("late");
+    Path[] name = {null};
     stage
         .leader()
         .reachOutsideBy(work ->
             () -> {
               Object result = work.call();
-              if (archive.files().stream()
-                  .anyMatch(file -> file.toString().contains("/hand-over-"))) {
+              if (!outcomes().isEmpty()) {
+                name[0] = outcomes().getFirst();
+                Files.move(name[0], late);
                 throw new IOException("the store's answer was lost");
               }
               return result;
             });
-    assertThat(stage.run(new Operation.CancelHandOver(number())).failure()).isNotNull();
+    assertThat(cancel()).contains("answer was lost");
     stage.leader().reachOutsideBy(work -> work);
+    return () ->
+        assertThat(Files.exists(name[0]) || late.toFile().renameTo(name[0].toFile())).isTrue();
+  }
 
-    Wish named = handOver();
-    var second = new StageArchive(new Stage(2), archive.folder());
-    assertThat(second.tryRestore(DATABASE, DATABASE, named, Ttl.KEEP)).isEmpty();
+  private List<Path> outcomes() {
+    return archive.files().stream()
+        .filter(file -> file.toString().contains("/hand-over-"))
+        .toList();
+  }
+
+  /** Gives the error, or nothing. */
+  private String cancel() {
+    Failure failure = stage.run(new Operation.CancelHandOver(number())).failure();
+    return failure == null ? "" : failure.message();
   }
 
   @Test

@@ -56,9 +56,30 @@ public record ArchiveState(
   @Since(6)
   public record Floor(String history, long round, long millis) {}
 
-  /** A hand-over that has not been cancelled (S30). No other has its number. */
+  /**
+   * A hand-over that has not been cancelled (S30). No other has its number.
+   *
+   * @param tries how many tries to cancel it have begun to write to the archive
+   * @param voidTries how many of those began before it was last asked for, and cannot succeed now
+   */
   @Since(value = 6, hint = true)
-  public record HandOver(long number, Phase phase) {}
+  public record HandOver(
+      long number,
+      Phase phase,
+      @Since(value = 7, hint = true) int tries,
+      @Since(value = 7, hint = true) int voidTries) {
+    public HandOver in(Phase next) {
+      return new HandOver(number, next, tries, voidTries);
+    }
+
+    public HandOver withAnotherTry() {
+      return new HandOver(number, phase, tries + 1, voidTries);
+    }
+
+    public HandOver askedForAgain() {
+      return new HandOver(number, phase, tries, tries);
+    }
+  }
 
   @Since(value = 6, hint = true)
   public enum Phase {

@@ -95,6 +95,11 @@ public final class Archived {
       return atMillis == null && beforeProcedure == 0;
     }
 
+    /** A wish that names a round is for the hand-over that ended with it. */
+    public boolean needsHandOver() {
+      return leastRound != 0 && isLatest();
+    }
+
     /** Names a history so that its latest checkpoint cannot be taken from an earlier round. */
     public static String historyThrough(Point point) {
       return point.history() + "@" + point.round();

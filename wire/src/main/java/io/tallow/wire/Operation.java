@@ -39,6 +39,8 @@ public sealed interface Operation {
   /**
    * Makes all databases and tokens of a backup. The names are those in it, so that they can be
    * locked.
+   *
+   * @param needsHandOver as in the wish that gave the point
    */
   record RestoreAll(
       List<String> databases,
@@ -46,8 +48,29 @@ public sealed interface Operation {
       int number,
       Restore.@Nullable Ttl ttl,
       @Since(6) Archived.@Nullable Point point,
-      @Since(6) boolean attach)
+      @Since(6) boolean attach,
+      @Since(value = 7, hint = true) boolean needsHandOver)
       implements Operation {
+    public static RestoreAll of(
+        Archived.Found found,
+        Archived.Wish wish,
+        String folder,
+        Restore.@Nullable Ttl ttl,
+        boolean attach) {
+      return new RestoreAll(
+          found.databases(), folder, 0, ttl, found.point(), attach, wish.needsHandOver());
+    }
+
+    public RestoreAll(
+        List<String> databases,
+        String folder,
+        int number,
+        Restore.@Nullable Ttl ttl,
+        Archived.@Nullable Point point,
+        boolean attach) {
+      this(databases, folder, number, ttl, point, attach, false);
+    }
+
     public RestoreAll(
         List<String> databases, String folder, int number, Restore.@Nullable Ttl ttl) {
       this(databases, folder, number, ttl, null, false);

@@ -42,29 +42,37 @@ public record ArchiveCalls(Context context) {
             found -> new Archived.Found(requireNonNull(found.point()), found.header().names()));
   }
 
-  /** A wish that names a round is for the hand-over that ended with it. */
   CompletableFuture<RestoreSource> source(String folder, Archived.Wish wish) {
-    return find(folder, wish)
-        .thenCompose(point -> source(folder, point))
-        .thenApply(found -> {
-          if (wish.leastRound() != 0 && wish.isLatest() && found.handOver() == null) {
-            throw HandOverOutcome.cancelled();
-          }
-          return found;
-        });
+    return find(folder, wish).thenCompose(point -> source(folder, point, wish.needsHandOver()));
   }
 
-  CompletableFuture<RestoreSource> source(String folder, Archived.Point point) {
+  /**
+   * A cancelled file does not prove that the old site serves. So a restore that goes on in spite of
+   * one still takes over, from the next try.
+   */
+  CompletableFuture<RestoreSource> source(
+      String folder, Archived.Point point, boolean needsHandOver) {
     return header(folder, point)
         .thenCompose(header -> {
-          if (header.handOver() == 0) {
+          ArchiveState.HandOver handOver = header.handOver();
+          if (handOver == null) {
+            if (needsHandOver) {
+              throw HandOverOutcome.cancelled();
+            }
             return completedFuture(new RestoreSource(header, point, null));
           }
-          String id = HandOverOutcome.idOf(requireNonNull(header.clusterId()), header.handOver());
           var own = new ArchiveFolder(context.environment().loop(), folder);
+          var outcome =
+              new HandOverOutcome(own, requireNonNull(header.clusterId()), handOver.number());
+          int first = handOver.voidTries() + 1;
           return own.requireAnyHistory()
-              .thenCompose(_ -> new HandOverOutcome(own, id).isCancelled())
-              .thenApply(isCancelled -> new RestoreSource(header, point, isCancelled ? null : id));
+              .thenCompose(_ -> outcome.firstOpen(first))
+              .thenApply(open -> {
+                if (needsHandOver && open != first) {
+                  throw HandOverOutcome.cancelled();
+                }
+                return new RestoreSource(header, point, outcome.idOf(open));
+              });
         });
   }
 

@@ -17,6 +17,7 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.version.Feature;
 import io.tallow.model.version.Since;
 import io.tallow.wire.ArchiveRequest;
+import io.tallow.wire.ArchiveState;
 import io.tallow.wire.Archived;
 import io.tallow.wire.Codec;
 import io.tallow.wire.Done;
@@ -71,7 +72,7 @@ record BackupIndex(BackupFolder folder) {
    * @param startedAtMillis the moment of its checkpoint, or else the start of its passes
    * @param members the databases of a whole cluster, in the order of their tables
    * @param keys null unless it is of an archive
-   * @param handOver the number of the hand-over that had stopped the writes at that moment, or 0
+   * @param handOver null unless a hand-over had stopped the writes at that moment
    */
   record Header(
       int format,
@@ -84,7 +85,7 @@ record BackupIndex(BackupFolder folder) {
       @Nullable List<Token> tokens,
       @Since(value = 6, hint = true) @Nullable List<Alert> alerts,
       @Since(value = 7, hint = true) @Nullable RestoredKeys keys,
-      @Since(value = 7, hint = true) long handOver) {
+      @Since(value = 7, hint = true) ArchiveState.@Nullable HandOver handOver) {
     List<Member> databases() {
       return database != null
           ? List.of(new Member(database, tables))
@@ -311,7 +312,7 @@ record BackupIndex(BackupFolder folder) {
                 tokens,
                 stored,
                 null,
-                0)
+                null)
             : new Header(
                 format,
                 members.getFirst().database(),
@@ -323,7 +324,7 @@ record BackupIndex(BackupFolder folder) {
                 null,
                 stored,
                 null,
-                0);
+                null);
     return Parallel.each(folder.loop(), writes.iterator(), Supplier::get).thenApply(_ -> header);
   }
 

@@ -30,6 +30,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some databases as they were just before one change to the catalog (S26): their tables, their
@@ -151,12 +152,10 @@ public final class Checkpoint {
     return RestoredKeys.of(state, databases);
   }
 
-  /** The same. It is 0 unless a hand-over had stopped the writes. */
-  long handOver() {
+  /** The same. It is null unless a hand-over had stopped the writes. */
+  ArchiveState.@Nullable HandOver handOver() {
     ArchiveState archive = state.archive();
-    return archive != null && archive.refusesWrites()
-        ? requireNonNull(archive.handOver()).number()
-        : 0;
+    return archive != null && archive.refusesWrites() ? archive.handOver() : null;
   }
 
   Stream<Region> regions() {

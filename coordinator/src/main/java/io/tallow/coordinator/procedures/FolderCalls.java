@@ -40,13 +40,16 @@ final class FolderCalls {
 
   /** A share that hangs never fails. The work goes on, so it must be harmless at any later time. */
   <R> CompletableFuture<R> leavingItIfSlow(BackupFolder folder, CompletableFuture<R> work) {
+    return within(FolderPatience.LIMIT, folder, "it is slow, or hangs", work);
+  }
+
+  static <R> CompletableFuture<R> within(
+      Duration limit, BackupFolder folder, String otherwise, CompletableFuture<R> work) {
     CompletableFuture<R> waited = work.copy();
     Loop.Timer timer =
         folder
             .loop()
-            .schedule(
-                FolderPatience.LIMIT,
-                () -> waited.completeExceptionally(folder.unusable("it is slow, or hangs")));
+            .schedule(limit, () -> waited.completeExceptionally(folder.unusable(otherwise)));
     return waited.whenComplete((_, _) -> timer.cancel());
   }
 

@@ -1,94 +1,108 @@
 package io.tallow.coordinator.procedures;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Done;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file in an archive that says how a hand-over ended (S30): another site took over, or the old
- * one cancelled. Each site writes its own outcome before it serves, and only the first write
- * counts, so the two never both serve.
+ * The files in an archive that say how a hand-over ended (S30). Each site writes its own outcome
+ * before it serves, and only the first write of a file counts, so the two never both serve.
+ *
+ * <p>A try to cancel can fail, and its upload can still land at any later time. So the tries are
+ * numbered from 1, and each has a file. A try needs all files up to its own. Another site takes the
+ * first file that is not cancelled, and so stops every later try.
  */
-record HandOverOutcome(ArchiveFolder folder, String id) {
-  /** Writes are refused meanwhile. */
+record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
+  /** For each file. Writes are refused meanwhile. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private static final String TAKEN = "taken";
   private static final String CANCELLED = "cancelled";
 
   /** Both sites can work it out, also after the old one has begun another history. */
-  static String idOf(String clusterId, long number) {
-    return UUID.nameUUIDFromBytes((clusterId + " " + number).getBytes(UTF_8)).toString();
+  String idOf(int attempt) {
+    return UUID.nameUUIDFromBytes((clusterId + " " + number + " " + attempt).getBytes(UTF_8))
+        .toString();
   }
 
-  CompletableFuture<Boolean> isCancelled() {
-    return folder
-        .files()
-        .readIfSound(ArchiveFolder.outcomeOf(id))
-        .thenApply(
-            read -> read.filter(bytes -> new String(bytes, UTF_8).equals(CANCELLED)).isPresent());
+  /** The first try from this one on whose file is not cancelled. */
+  CompletableFuture<Integer> firstOpen(int attempt) {
+    return read(folder, idOf(attempt))
+        .thenCompose(
+            outcome -> isCancelled(outcome) ? firstOpen(attempt + 1) : completedFuture(attempt));
   }
 
   /** Fails unless the old site may serve again. */
-  CompletableFuture<Done> cancel() {
-    CompletableFuture<String> agreed =
-        folder.requireAnyHistory().thenCompose(_ -> propose(CANCELLED));
-    folder
-        .files()
-        .loop()
-        .schedule(
-            PATIENCE,
-            () -> agreed.completeExceptionally(folder.files().unusable("it does not answer")));
-    return agreed.handle((outcome, failure) -> {
-      if (failure != null) {
-        throw new TallowException(
-            ErrorCode.INVALID_VALUE,
-            TallowException.of(failure).getMessage()
-                + "; so it is unknown whether another site has taken over. If none has, add --force");
-      } else if (!outcome.equals(CANCELLED)) {
-        throw new TallowException(
-            ErrorCode.INVALID_VALUE,
-            "another site has taken over, and this one lacks its writes. Hand over from there to"
-                + " an empty cluster, or add --force to do without those writes");
-      }
-      return Done.DONE;
-    });
+  CompletableFuture<Done> cancel(int attempt) {
+    return inTime(folder.requireAnyHistory())
+        .thenCompose(_ -> cancelFrom(1, attempt))
+        .handle((isOwn, failure) -> {
+          if (failure != null) {
+            throw new TallowException(
+                ErrorCode.INVALID_VALUE,
+                TallowException.of(failure).getMessage()
+                    + "; so it is unknown whether another site has taken over. If none has, add --force");
+          } else if (!isOwn) {
+            throw new TallowException(
+                ErrorCode.INVALID_VALUE,
+                "another site has taken over, and this one lacks its writes. Hand over from there to"
+                    + " an empty cluster, or add --force to do without those writes");
+          }
+          return Done.DONE;
+        });
   }
 
-  /** Fails if the old site serves again. A restore needs no right to write the folder. */
-  CompletableFuture<Done> take() {
+  /** It reads on past its own file, which a deposed leader may have written long ago. */
+  private CompletableFuture<Boolean> cancelFrom(int attempt, int own) {
+    String file = ArchiveFolder.outcomeOf(idOf(attempt));
+    CompletableFuture<Optional<String>> outcome =
+        attempt > own
+            ? read(folder, idOf(attempt))
+            : folder
+                .files()
+                .writeIfAbsent(file, CANCELLED.getBytes(UTF_8))
+                .thenCompose(_ -> folder.files().read(file))
+                .thenApply(bytes -> Optional.of(new String(bytes, UTF_8)));
+    return inTime(outcome)
+        .thenCompose(found ->
+            isCancelled(found) ? cancelFrom(attempt + 1, own) : completedFuture(found.isEmpty()));
+  }
+
+  private <T> CompletableFuture<T> inTime(CompletableFuture<T> work) {
+    return FolderCalls.within(PATIENCE, folder.files(), "it does not answer", work);
+  }
+
+  /** Fails if the old site may serve again. A restore needs no right to write the folder. */
+  static CompletableFuture<Done> take(ArchiveFolder folder, String id) {
     return folder
         .requireAnyHistory()
+        .thenCompose(_ ->
+            folder
+                .files()
+                .writeIfAbsentAndAllowed(ArchiveFolder.outcomeOf(id), TAKEN.getBytes(UTF_8)))
         .exceptionally(failure -> {
-          // The restore has its rows, and a later leader may have the mount.
+          // The restore has its rows, and a later try or leader may be able to record that.
           throw new TallowException(
               ErrorCode.UNAVAILABLE, String.valueOf(TallowException.of(failure).getMessage()));
         })
-        .thenCompose(_ -> takeIfWritable());
-  }
-
-  private CompletableFuture<Done> takeIfWritable() {
-    return propose(TAKEN)
-        .thenApply(CANCELLED::equals)
-        .exceptionallyCompose(failure -> {
-          TallowException error = TallowException.of(failure);
-          if (error.code().isTemporary()) {
-            throw error;
-          }
-          LoggerFactory.getLogger(HandOverOutcome.class)
-              .warn("The old site cannot learn that this one takes over: {}", error.getMessage());
-          return isCancelled();
-        })
-        .thenApply(isCancelled -> {
-          if (isCancelled) {
+        .thenCompose(_ -> read(folder, id))
+        .thenApply(outcome -> {
+          if (isCancelled(outcome)) {
             throw cancelled();
+          } else if (outcome.isEmpty()) {
+            LoggerFactory.getLogger(HandOverOutcome.class)
+                .warn(
+                    "The old site cannot learn that this one takes over: it may not write {}",
+                    folder.files().path());
           }
           return Done.DONE;
         });
@@ -97,16 +111,18 @@ record HandOverOutcome(ArchiveFolder folder, String id) {
   static TallowException cancelled() {
     return new TallowException(
         ErrorCode.INVALID_VALUE,
-        "that hand-over was cancelled, and the old site serves again; hand over anew, or make a"
+        "that hand-over was cancelled, and the old site may serve again; hand over anew, or make a"
             + " copy by naming the history without its round");
   }
 
-  private CompletableFuture<String> propose(String outcome) {
-    String file = ArchiveFolder.outcomeOf(id);
+  private static boolean isCancelled(Optional<String> outcome) {
+    return outcome.filter(CANCELLED::equals).isPresent();
+  }
+
+  private static CompletableFuture<Optional<String>> read(ArchiveFolder folder, String id) {
     return folder
         .files()
-        .writeIfAbsent(file, outcome.getBytes(UTF_8))
-        .thenCompose(_ -> folder.files().read(file))
-        .thenApply(bytes -> new String(bytes, UTF_8));
+        .readIfSound(ArchiveFolder.outcomeOf(id))
+        .thenApply(found -> found.map(bytes -> new String(bytes, UTF_8)));
   }
 }

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,7 @@ public sealed interface HandOverSite extends Task {
         "cancel_hand_over",
         "the cluster",
         List.of(),
-        new Cancel(request.number(), request.force()));
+        new Cancel(request.number(), request.force(), 0));
   }
 
   /** Call it before anything that the next site would have to know of is begun for a client. */
@@ -90,12 +91,22 @@ public sealed interface HandOverSite extends Task {
     return last != null && last.stamp() > number + 1;
   }
 
-  private static CompletableFuture<Done> cancelInFolder(Context context, long number) {
+  /** The number commits before the try writes anything, so that no two tries share it. */
+  private static Outcome<Task, Change> beginTry(Context context, IntFunction<Task> step) {
+    HandOver tried = requireNonNull(present(context.state())).withAnotherTry();
+    return context.next(step.apply(tried.tries()), set(context, tried));
+  }
+
+  /** A later hand-over has told its client that the next site need not heed this try. */
+  private static boolean isVoid(HandOver present, int attempt) {
+    return attempt != 0 && attempt <= present.voidTries();
+  }
+
+  private static CompletableFuture<Done> cancelInFolder(Context context, long number, int attempt) {
     var folder =
         new ArchiveFolder(
             context.environment().loop(), requireNonNull(context.state().archive()).folder());
-    return new HandOverOutcome(folder, HandOverOutcome.idOf(context.config().clusterId(), number))
-        .cancel();
+    return new HandOverOutcome(folder, context.config().clusterId(), number).cancel(attempt);
   }
 
   /** A lease that is granted from now on learns the same with its grant. */
@@ -130,7 +141,8 @@ public sealed interface HandOverSite extends Task {
       }
       HandOver begun = archive.handOver();
       if (begun != null) {
-        return context.next(new AwaitStatements(begun.number()));
+        return context.next(
+            new AwaitStatements(begun.number()), set(context, begun.askedForAgain()));
       }
       if (archive.head() == null && archive.origin() == null) {
         throw new TallowException(
@@ -138,7 +150,7 @@ public sealed interface HandOverSite extends Task {
             "writes would stop for as long as the archive's first round takes; wait until"
                 + " tallow cluster status shows one");
       }
-      var own = new HandOver(context.state().index(), Phase.REFUSES_STATEMENTS);
+      var own = new HandOver(context.state().index(), Phase.REFUSES_STATEMENTS, 0, 0);
       return context.next(new AwaitStatements(own.number()), set(context, own));
     }
   }
@@ -149,7 +161,7 @@ public sealed interface HandOverSite extends Task {
 
     @Override
     default Task rollback() {
-      return new GiveUp(number());
+      return new GiveUp(number(), 0);
     }
 
     default HandOver own(Context context) {
@@ -177,8 +189,7 @@ public sealed interface HandOverSite extends Task {
           .map(each -> context.waitForNodes("procedure " + each.id() + " to end"))
           .orElseGet(() ->
               context.next(
-                  new StopWrites(number),
-                  set(context, new HandOver(number, Phase.REFUSES_WRITES_TOO))));
+                  new StopWrites(number), set(context, own(context).in(Phase.REFUSES_WRITES_TOO))));
     }
   }
 
@@ -221,12 +232,12 @@ public sealed interface HandOverSite extends Task {
                         String.valueOf(TallowException.of(failure).getMessage()));
                   }),
           point -> {
-            var _ = own(context);
+            HandOver own = own(context);
             // A copy of this cluster may have written the same history.
             return point.stamp() == head.stamp() && point.millis() == head.millis()
                 ? context.next(
                     new Report(Archived.Wish.historyThrough(point)),
-                    set(context, new HandOver(number, Phase.COMPLETE)))
+                    set(context, own.in(Phase.COMPLETE)))
                 : awaitRound(context);
           });
     }
@@ -252,40 +263,54 @@ public sealed interface HandOverSite extends Task {
 
   /** It leaves a hand-over that another procedure has completed, or another site may have taken. */
   @Since(6)
-  record GiveUp(long number) implements HandOverSite, Final {
+  record GiveUp(long number, @Since(value = 7, hint = true) int attempt)
+      implements HandOverSite, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
       if (isComplete(context.state()) || !mayBeTaken(context.state(), number)) {
         return reopen(context);
       }
+      if (attempt == 0) {
+        return beginTry(context, own -> new GiveUp(number, own));
+      }
       return context.call(
           "the archive's folder",
-          _ -> cancelInFolder(context, number).handle((_, failure) -> failure == null),
+          _ -> cancelInFolder(context, number, attempt).handle((_, failure) -> failure == null),
           isCancelled -> isCancelled ? reopen(context) : context.done());
     }
 
     private Outcome<Task, Change> reopen(Context context) {
       HandOver present = present(context.state());
-      return present != null && present.number() == number && present.phase() != Phase.COMPLETE
+      return present != null
+              && present.number() == number
+              && present.phase() != Phase.COMPLETE
+              && !isVoid(present, attempt)
           ? context.next(new Reopen(), set(context, null))
           : context.done();
     }
   }
 
+  /** {@code attempt} is 0 until the try has its number. */
   @Since(6)
-  record Cancel(long number, @Since(value = 7, hint = true) boolean force)
+  record Cancel(
+      long number,
+      @Since(value = 7, hint = true) boolean force,
+      @Since(value = 7, hint = true) int attempt)
       implements HandOverSite, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
       if (!mayBeTaken(context.state(), number)) {
         return reopen(context);
       }
+      if (attempt == 0) {
+        return beginTry(context, own -> new Cancel(number, force, own));
+      }
       return context.call(
           "the archive's folder",
           _ ->
               force
-                  ? cancelInFolder(context, number).exceptionally(_ -> Done.DONE)
-                  : cancelInFolder(context, number),
+                  ? cancelInFolder(context, number, attempt).exceptionally(_ -> Done.DONE)
+                  : cancelInFolder(context, number, attempt),
           _ -> reopen(context));
     }
 
@@ -294,7 +319,7 @@ public sealed interface HandOverSite extends Task {
       if (present == null) {
         return context.next(new Reopen());
       }
-      if (present.number() != number) {
+      if (present.number() != number || isVoid(present, attempt)) {
         throw new TallowException(ErrorCode.CONFLICT, "another hand-over has begun meanwhile");
       }
       return context.next(new Reopen(), set(context, null));

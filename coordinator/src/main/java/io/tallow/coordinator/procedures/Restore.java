@@ -239,7 +239,7 @@ public sealed interface Restore extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       return new RestoreSource.Search(context, request.folder())
-          .read(request.number(), request.point(), found -> begin(context, found));
+          .read(request, found -> begin(context, found));
     }
 
     private Outcome<Task, Change> begin(Context context, RestoreSource found) {
@@ -561,7 +561,7 @@ public sealed interface Restore extends Task {
             .folders()
             .call(
                 job.folder(),
-                index -> new HandOverOutcome(new ArchiveFolder(index.folder()), handOver).take(),
+                index -> HandOverOutcome.take(new ArchiveFolder(index.folder()), handOver),
                 _ -> show(context, List.of()));
       }
       Whole whole = job.whole();

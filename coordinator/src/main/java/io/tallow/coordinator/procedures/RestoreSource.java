@@ -10,6 +10,7 @@ import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Result;
 import io.tallow.wire.ArchiveState;
 import io.tallow.wire.Archived;
+import io.tallow.wire.Operation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * What a restore is made from.
  *
  * @param point null for a backup
- * @param handOver the id of a hand-over that had stopped the writes, unless it has been cancelled
+ * @param handOver the id of the outcome to take, if a hand-over had stopped the writes
  */
 record RestoreSource(
     BackupIndex.Header header, Archived.@Nullable Point point, @Nullable String handOver) {
@@ -60,17 +61,16 @@ record RestoreSource(
     }
 
     Outcome<Task, Change> read(
-        int number,
-        Archived.@Nullable Point point,
-        Function<RestoreSource, Outcome<Task, Change>> then) {
+        Operation.RestoreAll request, Function<RestoreSource, Outcome<Task, Change>> then) {
+      Archived.Point point = request.point();
       return context
           .folders()
           .call(
               folder,
               index ->
                   point == null
-                      ? findBackup(index, number, null)
-                      : new ArchiveCalls(context).source(folder, point),
+                      ? findBackup(index, request.number(), null)
+                      : new ArchiveCalls(context).source(folder, point, request.needsHandOver()),
               found -> then.apply(aboveFloor(found)));
     }
 

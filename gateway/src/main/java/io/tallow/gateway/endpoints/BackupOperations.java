@@ -78,8 +78,7 @@ record BackupOperations(Router router) {
       String folder, Archived.Wish wish, Operation.Restore.@Nullable Ttl ttl, boolean attach) {
     return requireArchives()
         .thenCompose(_ -> router.ask(new AdminRequest.FindCheckpoint(folder, wish), FOLDER_LIMIT))
-        .thenApply(found ->
-            new Operation.RestoreAll(found.databases(), folder, 0, ttl, found.point(), attach));
+        .thenApply(found -> Operation.RestoreAll.of(found, wish, folder, ttl, attach));
   }
 
   CompletableFuture<Reports.Backups> list(String folder) {

@@ -122,10 +122,13 @@
             </goals>
             <configuration>
               <executable>${java.home}/bin/java</executable>
+              <classpathScope>compile</classpathScope>
               <arguments>
                 <argument>-XX:TieredStopAtLevel=1</argument>
-                <argument>src/build/UpgradeClassFiles.java</argument>
-                <argument>${project.build.directory}/lib</argument>
+                <argument>-classpath</argument>
+                <classpath/>
+                <argument>io.tallow.cli.packaging.Packaging</argument>
+                <argument>${project.build.directory}</argument>
               </arguments>
             </configuration>
           </execution>

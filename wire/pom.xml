@@ -69,6 +69,8 @@
                 <classpath/>
                 <argument>io.tallow.wire.layout.BuiltCodecs</argument>
                 <argument>${project.build.outputDirectory}</argument>
+                <argument>io.tallow.wire.netty.Frames$Stamped</argument>
+                <argument>io.tallow.wire.netty.Frames$Failure</argument>
               </arguments>
             </configuration>
           </execution>

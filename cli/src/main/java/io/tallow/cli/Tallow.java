@@ -18,8 +18,10 @@ import io.tallow.cli.cluster.ClusterCommand;
 import io.tallow.cli.cluster.HostCommand;
 import io.tallow.cli.cluster.OptimizeCommand;
 import io.tallow.cli.cluster.Trainee;
+import io.tallow.cli.common.Logging;
 import io.tallow.cli.common.TypedText;
 import io.tallow.cli.server.CredentialsCommand;
+import io.tallow.cli.server.QuickOptions;
 import io.tallow.cli.server.ServerCommand;
 import io.tallow.model.TallowException;
 import io.tallow.transfer.ExportCommand;
@@ -64,18 +66,23 @@ public final class Tallow {
   private Tallow() {}
 
   public static void main(String[] arguments) throws IOException {
+    Logging.choose();
     if (List.of(arguments).equals(Trainee.ARGUMENTS)) {
-      Trainee.obey(Tallow::commandLine);
+      Trainee.obey(Tallow::node);
       return;
     }
-    CommandLine command = commandLine(arguments);
     try {
       for (String argument : arguments) {
         TypedText.requireDecoded(argument);
       }
-    } catch (IOException notText) {
-      System.exit(report(notText, command.getErr()));
+      Optional<ServerCommand> node = QuickOptions.read(List.of(arguments));
+      if (node.isPresent()) {
+        System.exit(node.get().call());
+      }
+    } catch (IOException | RuntimeException failure) {
+      System.exit(report(failure, new PrintWriter(System.err, true, System.err.charset())));
     }
+    CommandLine command = commandLine(arguments);
     int status = command.execute(arguments);
     command.getOut().flush();
     // System.out hides a full disk and a closed pipe until it is asked.
@@ -86,6 +93,14 @@ public final class Tallow {
               command.getErr());
     }
     System.exit(status);
+  }
+
+  private static ServerCommand node(List<String> arguments) {
+    return QuickOptions.read(arguments)
+        .orElseGet(() -> {
+          String[] words = arguments.toArray(String[]::new);
+          return commandLine(words).parseArgs(words).asCommandLineList().getLast().getCommand();
+        });
   }
 
   /** The launcher gives these only the nodes' class path, where the other commands cannot load. */

@@ -93,6 +93,10 @@ final class JvmSizing {
                 "-XX:MaxHeapFreeRatio=35",
                 "-XX:MaxGCPauseMillis=" + Math.clamp(heap / 100, 10, 200)));
     flags.addAll(collector(cores, heap));
+    if (kind == NodeKind.STORAGE || kind == NodeKind.DISK) {
+      // These use reflection only to start, and its quicker form generates classes.
+      flags.add("-Djdk.reflect.useNativeAccessorOnly=true");
+    }
     boolean passesBuffers = kind == NodeKind.GATEWAY || kind == NodeKind.DISK;
     if (cores > 1 && passesBuffers && heap >= 2 * MIN_HEAP_MEGABYTES) {
       // A buffer of over half a region starts a marking cycle, and after each cycle the first call

@@ -24,9 +24,6 @@ public final class OptimizeCommand implements Callable<Integer> {
   @Option(names = "--rounds", hidden = true, description = "How many writes and queries it has.")
   int rounds;
 
-  @Option(names = "--storage", hidden = true, description = "Be only its separate storage node.")
-  boolean storage;
-
   @Option(names = "--server-images", hidden = true, description = "Make images for the checker.")
   @Nullable Path serverImages;
 
@@ -39,8 +36,6 @@ public final class OptimizeCommand implements Callable<Integer> {
       StartCache cache = StartCache.installedWith(Release.own(), forZgc);
       cache.build();
       System.out.println("Wrote the start-up cache to " + cache.folder());
-    } else if (storage) {
-      new Rehearsal(rehearsal, port).runSeparateNode();
     } else {
       new Rehearsal(rehearsal, port).run(rounds);
     }

@@ -3,6 +3,7 @@ package io.tallow.cli.cluster;
 import io.tallow.cli.server.CredentialsCommand;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
+import io.tallow.cli.server.QuickOptions;
 import io.tallow.cli.server.ServerCommand;
 import io.tallow.client.GatewayOptions;
 import io.tallow.client.Pause;
@@ -11,7 +12,6 @@ import io.tallow.client.TallowClient;
 import io.tallow.wire.Reports;
 import io.tallow.wire.netty.Credentials;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,8 +22,8 @@ import picocli.CommandLine;
 
 /**
  * A small cluster, over real sockets, that does a little of everything. The JVM records which
- * classes and methods that needs. One storage node runs in a separate process, so that it is
- * recorded alone. The other nodes share a process, and end with it.
+ * classes and methods that needs. One storage node and one disk node run in a separate process, so
+ * that they are recorded without the other roles. The other nodes share a process, and end with it.
  */
 final class Rehearsal {
   static final int PORTS = 16;
@@ -33,6 +33,7 @@ final class Rehearsal {
   private final ClusterFolder folder = new ClusterFolder();
   private final Layout layout;
   private final Member separate;
+  private final Member separateDisk;
 
   Rehearsal(Path path, int port) {
     folder.given = path;
@@ -50,6 +51,7 @@ final class Rehearsal {
             0,
             List.of(credentialsOption(path), "--silence=5s"));
     separate = layout.withRole(NodeKind.STORAGE).getLast();
+    separateDisk = layout.withRole(NodeKind.DISK).getLast();
   }
 
   /** Real hosts use TLS and tokens. They also keep this machine's other users out. */
@@ -68,24 +70,26 @@ final class Rehearsal {
         .withToken(Files.readString(credentials.resolve(CredentialsCommand.ROOT_TOKEN)).strip());
   }
 
-  /** Returns when the standard input ends, so that the node cannot outlive whoever started it. */
-  void runSeparateNode() throws IOException {
-    start(separate);
-    System.in.transferTo(OutputStream.nullOutputStream());
+  void startSeparateNodes(Trainee process) throws IOException {
+    for (Member node : List.of(separateDisk, separate)) {
+      process.start(node, NodeLauncher.arguments(layout, node, folder.data(node)));
+    }
   }
 
   void run(int rounds) throws IOException {
     List<ServerCommand> storage = new ArrayList<>();
     for (Member node : layout.nodes()) {
-      if (node.kind() != NodeKind.STORAGE) {
-        start(node);
-      } else if (!node.equals(separate)) {
-        storage.add(start(node));
+      if (!node.equals(separate) && !node.equals(separateDisk)) {
+        ServerCommand started = start(node);
+        if (node.kind() == NodeKind.STORAGE) {
+          storage.add(started);
+        }
       }
     }
 
     // The commands that start nodes use this cache too.
     new CommandLine(new ClusterCommand()).parseArgs("up", "--dir=" + folder.path());
+    new CommandLine(new ServerCommand()).parseArgs("--role=all", "--dir=" + folder.path());
     folder.start(_ -> layout, _ -> false);
     try (var health = new Health(folder, folder.read())) {
       Pause.until(
@@ -103,13 +107,17 @@ final class Rehearsal {
   }
 
   private ServerCommand start(Member node) {
-    String[] options =
-        NodeLauncher.arguments(layout, node, folder.data(node)).stream()
-            .skip(1)
-            .toArray(String[]::new);
-    var command = new ServerCommand();
-    var server = new CommandLine(command).setCaseInsensitiveEnumValuesAllowed(true);
-    Thread.ofPlatform().daemon().start(() -> server.execute(options));
+    ServerCommand command =
+        QuickOptions.read(NodeLauncher.arguments(layout, node, folder.data(node))).orElseThrow();
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> {
+          try {
+            command.call();
+          } catch (IOException failure) {
+            System.err.println("tallow: " + failure.getMessage());
+          }
+        });
     return command;
   }
 

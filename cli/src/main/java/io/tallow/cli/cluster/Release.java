@@ -1,5 +1,6 @@
 package io.tallow.cli.cluster;
 
+import io.tallow.cli.server.NativeLibraries;
 import java.io.IOException;
 import java.lang.module.ModuleDescriptor.Version;
 import java.nio.file.Files;
@@ -41,6 +42,12 @@ record Release(Path launcher, Path jar) {
     command.add("@" + launcher.resolveSibling("jvm.options"));
     if (System.getProperty("os.name").equals("Linux")) {
       command.add("-XX:TrimNativeHeapInterval=20000");
+      // It is the default, which the JVM takes only after it has searched every jar for another.
+      command.add("-Djava.nio.channels.spi.SelectorProvider=sun.nio.ch.EPollSelectorProvider");
+    }
+    Path unpacked = NativeLibraries.unpackedIn(jar.resolveSibling("lib"));
+    if (NativeLibraries.fitThisMachine() && Files.isDirectory(unpacked)) {
+      command.add("-Djava.library.path=" + unpacked);
     }
     command.addAll(flags);
     command.addAll(List.of("-jar", jar.toString()));

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 /**
  * The JVM's ahead-of-time caches for one release, from which its processes load their classes.
  *
- * <p>A JVM loads every class of its cache as it starts. Most nodes are storage nodes, and need less
- * than half of the classes, so they have a cache of their own.
+ * <p>A JVM loads every class of its cache as it starts. Storage nodes and disk nodes need less than
+ * half of the classes, so they have a cache of their own.
  *
  * @param forZgc ZGC has no compressed pointers, so it cannot share a cache with other collectors
  */
@@ -44,7 +44,7 @@ record StartCache(Release release, Path folder, boolean forZgc) {
   /** Returns the flags that use the cache, or none without a current one. */
   List<String> flags(NodeKind kind) {
     // Releases before 0.5.0 have only the general cache.
-    return Stream.of(kind == NodeKind.STORAGE ? STORAGE : GENERAL, GENERAL)
+    return Stream.of(kind == NodeKind.STORAGE || kind == NodeKind.DISK ? STORAGE : GENERAL, GENERAL)
         .filter(this::isCurrent)
         .limit(1)
         .map(name -> "-XX:AOTCache=" + file(name))
@@ -92,35 +92,26 @@ record StartCache(Release release, Path folder, boolean forZgc) {
 
   private void rehearse(Path drafts, Path data, int niceness) throws IOException {
     Rehearsal.makeCredentials(data);
-    String where = "--rehearse=" + data;
-    String port = "--port=" + Ports.freeRange(Rehearsal.PORTS);
-    Path log = data.resolve("storage.log");
-    Process storage =
-        recording(drafts.resolve(STORAGE), niceness, where, port, "--storage")
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start();
-    try {
-      Programs.run(recording(drafts.resolve(GENERAL), niceness, where, port));
-    } finally {
-      storage.getOutputStream().close();
-      storage.onExit().join();
-    }
-    if (storage.exitValue() != 0) {
-      throw new IOException("the rehearsal's storage node failed:\n" + Files.readString(log));
+    int port = Ports.freeRange(Rehearsal.PORTS);
+    try (var separate =
+        new Trainee(recording(drafts.resolve(STORAGE), niceness), data.resolve("storage.log"))) {
+      new Rehearsal(data, port).startSeparateNodes(separate);
+      ProcessBuilder others = recording(drafts.resolve(GENERAL), niceness);
+      String rounds = "--rounds=" + (forZgc ? 50 : 150);
+      others.command().addAll(List.of("optimize", rounds, "--rehearse=" + data, "--port=" + port));
+      Programs.run(others);
+      separate.save();
+      separate.awaitExit();
     }
   }
 
-  private ProcessBuilder recording(Path output, int niceness, String... arguments) {
+  private ProcessBuilder recording(Path output, int niceness) {
     // A list of classes has no profiles, so it needs neither hot code nor the optimizing compiler.
     List<String> flags =
         forZgc
             ? List.of("-XX:DumpLoadedClassList=" + listFor(output), "-XX:TieredStopAtLevel=1")
             : List.of("-XX:AOTCacheOutput=" + output);
-    ProcessBuilder jvm = jvm(niceness, flags);
-    jvm.command().addAll(List.of("optimize", "--rounds=" + (forZgc ? 50 : 150)));
-    jvm.command().addAll(List.of(arguments));
-    return jvm;
+    return jvm(niceness, flags);
   }
 
   /**

@@ -16,11 +16,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import picocli.CommandLine;
 
 /**
- * A process that starts and stops the nodes of an {@link ImageTraining}, as lines on its standard
- * input tell it to. An instance is the side that tells it.
+ * A process that starts and stops the nodes of an {@link ImageTraining} or a {@link Rehearsal}, as
+ * lines on its standard input tell it to. An instance is the side that tells it.
  */
 public final class Trainee implements AutoCloseable {
   /** The launcher gives it a node's flags. */
@@ -51,24 +50,25 @@ public final class Trainee implements AutoCloseable {
    * Runs in the trainee. If a node fails, or whoever tells it is gone, the process ends and leaves
    * no image.
    */
-  public static void obey(Function<String[], CommandLine> parser) throws IOException {
+  public static void obey(Function<List<String>, ServerCommand> parser) throws IOException {
     Map<String, ServerCommand> nodes = new ConcurrentHashMap<>();
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       List<String> words = List.of(line.split(SEPARATOR, -1));
       switch (words.getFirst()) {
         case START -> {
-          String[] arguments = words.stream().skip(2).toArray(String[]::new);
-          CommandLine command = parser.apply(arguments);
-          ServerCommand node =
-              Objects.requireNonNull(command.getSubcommands().get(arguments[0])).getCommand();
+          ServerCommand node = parser.apply(words.subList(2, words.size()));
           nodes.put(words.get(1), node);
           Thread.ofPlatform()
               .daemon()
               .start(() -> {
-                int status = command.execute(arguments);
-                if (nodes.containsValue(node)) {
-                  Runtime.getRuntime().halt(status);
+                try {
+                  node.call();
+                } catch (IOException | RuntimeException failure) {
+                  if (nodes.containsValue(node)) {
+                    System.err.println("tallow: " + failure);
+                    Runtime.getRuntime().halt(1);
+                  }
                 }
               });
         }
@@ -93,14 +93,18 @@ public final class Trainee implements AutoCloseable {
     tell(STOP, node.name());
   }
 
-  /** Its main method returns, upon which the tool saves it. */
+  /** Its main method returns, upon which the tool saves it, or the JVM its cache. */
   void save() throws IOException {
     tell(RETURN);
   }
 
   void awaitImage() throws IOException {
     Pause.until("an image", SAVE_LIMIT, () -> !process.isAlive());
-    if (process.exitValue() != 0) {
+    awaitExit();
+  }
+
+  void awaitExit() throws IOException {
+    if (process.onExit().join().exitValue() != 0) {
       throw failure();
     }
   }

@@ -1,57 +1,89 @@
 package io.tallow.cli.common;
 
-import ch.qos.logback.classic.Level;
-import ch.qos.logback.classic.LoggerContext;
-import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
-import ch.qos.logback.classic.spi.Configurator;
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.core.ConsoleAppender;
-import ch.qos.logback.core.spi.ContextAwareBase;
-import org.slf4j.Logger;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.ILoggerFactory;
+import org.slf4j.IMarkerFactory;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+import org.slf4j.helpers.BasicMarkerFactory;
+import org.slf4j.helpers.NOPMDCAdapter;
+import org.slf4j.spi.MDCAdapter;
+import org.slf4j.spi.SLF4JServiceProvider;
 
-/** Sends logs to standard error. It is code and not XML, which would slow every node's start. */
-public final class Logging extends ContextAwareBase implements Configurator {
-  @Override
-  public ExecutionStatus configure(LoggerContext logs) {
-    if (hasOwnFile()) {
-      return ExecutionStatus.INVOKE_NEXT_IF_ANY;
+/** Sends logs to standard error. Setting up Logback for that would slow every node's start. */
+public final class Logging implements SLF4JServiceProvider {
+  private static final Map<String, LineLogger> LOGGERS = new ConcurrentHashMap<>();
+  private static final RepeatedWarnings REPEATS = new RepeatedWarnings(System::nanoTime);
+
+  private static volatile int ownLevel = levelOf(variable());
+
+  /** Must come before the first logger. Whoever names a file for Logback gets that library. */
+  public static void choose() {
+    if (System.getProperty("logback.configurationFile") == null) {
+      // A search for providers would open every jar.
+      System.setProperty(LoggerFactory.PROVIDER_PROPERTY_KEY, Logging.class.getName());
+      System.setProperty("slf4j.internal.verbosity", "WARN");
     }
-    var encoder = new PatternLayoutEncoder();
-    encoder.setContext(logs);
-    encoder.setPattern("%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %logger{0}: %msg%n");
-    encoder.start();
-    var console = new ConsoleAppender<ILoggingEvent>();
-    console.setContext(logs);
-    console.setTarget("System.err");
-    console.setEncoder(encoder);
-    console.addFilter(new RepeatedWarnings(System::nanoTime));
-    console.start();
-
-    var root = logs.getLogger(Logger.ROOT_LOGGER_NAME);
-    root.addAppender(console);
-    root.setLevel(Level.WARN);
-    readLevel(logs);
-    return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
   /** A node that starts from an image has the level of that image's rehearsal until then. */
   public static void readLevel() {
-    if (!hasOwnFile() && LoggerFactory.getILoggerFactory() instanceof LoggerContext logs) {
-      readLevel(logs);
+    ownLevel = levelOf(variable());
+    LOGGERS.forEach((name, logger) -> logger.setLeastLevel(leastLevel(name, ownLevel)));
+  }
+
+  private static String variable() {
+    return Objects.requireNonNullElse(System.getenv("TALLOW_LOG_LEVEL"), "");
+  }
+
+  static int levelOf(String word) {
+    return switch (word.strip().toLowerCase(Locale.ROOT)) {
+      case "all", "trace" -> Level.TRACE.toInt();
+      case "debug" -> Level.DEBUG.toInt();
+      case "warn" -> Level.WARN.toInt();
+      case "error" -> Level.ERROR.toInt();
+      case "off" -> Integer.MAX_VALUE;
+      default -> Level.INFO.toInt();
+    };
+  }
+
+  static int leastLevel(String logger, int ownLevel) {
+    if (logger.startsWith("io.tallow.")) {
+      return ownLevel;
     }
+    if (logger.startsWith("org.apache.ratis.")
+        && !logger.startsWith("org.apache.ratis.server.raftlog.")) {
+      // Ratis warns, with a stack, of each retry to a member that is down.
+      return (ownLevel >= Level.INFO.toInt() ? Level.ERROR : Level.INFO).toInt();
+    }
+    return Level.WARN.toInt();
   }
 
-  private static boolean hasOwnFile() {
-    return System.getProperty("logback.configurationFile") != null;
+  @Override
+  public ILoggerFactory getLoggerFactory() {
+    return name ->
+        LOGGERS.computeIfAbsent(
+            name, _ -> new LineLogger(name, leastLevel(name, ownLevel), REPEATS, System.err));
   }
 
-  private static void readLevel(LoggerContext logs) {
-    Level level = Level.toLevel(System.getenv("TALLOW_LOG_LEVEL"), Level.INFO);
-    logs.getLogger("io.tallow").setLevel(level);
-    // Ratis warns, with a stack, of each retry to a member that is down.
-    logs.getLogger("org.apache.ratis")
-        .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.ERROR : Level.INFO);
-    logs.getLogger("org.apache.ratis.server.raftlog").setLevel(Level.WARN);
+  @Override
+  public IMarkerFactory getMarkerFactory() {
+    return new BasicMarkerFactory();
   }
+
+  @Override
+  public MDCAdapter getMDCAdapter() {
+    return new NOPMDCAdapter();
+  }
+
+  @Override
+  public String getRequestedApiVersion() {
+    return "2.0.99";
+  }
+
+  @Override
+  public void initialize() {}
 }

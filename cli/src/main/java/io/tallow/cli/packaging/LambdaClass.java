@@ -6,7 +6,6 @@ import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
 import static java.lang.classfile.ClassFile.ACC_SUPER;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
-import static java.lang.constant.ConstantDescs.CD_Number;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -125,8 +124,8 @@ final class LambdaClass {
     }
     for (int i = 0; i < erased.parameterCount(); i++) {
       code.loadLocal(TypeKind.from(erased.parameterType(i)), code.parameterSlot(i));
-      convert(code, erased.parameterType(i), exact.parameterType(i));
-      convert(code, exact.parameterType(i), called.parameterType(captured.size() + i));
+      Boxes.convert(code, erased.parameterType(i), exact.parameterType(i));
+      Boxes.convert(code, exact.parameterType(i), called.parameterType(captured.size() + i));
     }
 
     ClassDesc owner = target.owner();
@@ -140,32 +139,8 @@ final class LambdaClass {
       default -> throw new IllegalArgumentException("a lambda cannot call " + target);
     }
     if (!erased.returnType().equals(CD_void)) {
-      convert(code, called.returnType(), erased.returnType());
+      Boxes.convert(code, called.returnType(), erased.returnType());
     }
     code.return_(TypeKind.from(erased.returnType()));
-  }
-
-  /** Casts, boxes, unboxes or widens the value on the stack. */
-  private static void convert(CodeBuilder code, ClassDesc from, ClassDesc to) {
-    if (from.equals(to)) {
-      return;
-    }
-    if (from.isPrimitive() && to.isPrimitive()) {
-      code.conversion(TypeKind.from(from).asLoadable(), TypeKind.from(to).asLoadable());
-    } else if (from.isPrimitive()) {
-      ClassDesc value = Boxes.contentOf(to).orElse(from);
-      convert(code, from, value);
-      code.invokestatic(Boxes.of(value), "valueOf", MethodTypeDesc.of(Boxes.of(value), value));
-    } else if (to.isPrimitive()) {
-      ClassDesc value = Boxes.contentOf(from).orElse(to);
-      // A generic method's result may be any box that widens to a number.
-      ClassDesc box =
-          Boxes.contentOf(from).isEmpty() && Boxes.isNumber(value) ? CD_Number : Boxes.of(value);
-      convert(code, from, box);
-      code.invokevirtual(box, value.displayName() + "Value", MethodTypeDesc.of(value));
-      convert(code, value, to);
-    } else if (!to.equals(CD_Object)) {
-      code.checkcast(to);
-    }
   }
 }

@@ -46,6 +46,10 @@ final class HeapTrimmer {
    * if it is late. A flag would refuse to start with an operator's smaller {@code -Xmx}.
    */
   private static void keepRoomForZgc() {
+    // ZGC has no compressed pointers. That spares most nodes the start of JMX.
+    if (System.getProperty("java.vm.compressedOopsMode") != null) {
+      return;
+    }
     var flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     if (Boolean.parseBoolean(flags.getVMOption("UseZGC").getValue())) {
       long soft = Long.parseLong(flags.getVMOption("SoftMaxHeapSize").getValue());

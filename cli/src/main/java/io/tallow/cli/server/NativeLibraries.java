@@ -15,29 +15,64 @@ import org.xerial.snappy.SnappyError;
  * Loads the libraries that unpack native code, before a node serves. Otherwise it would seem
  * healthy until its first flush of a text or its first remote write.
  */
-final class NativeLibraries {
+public final class NativeLibraries {
+  public static final String ZSTD = "libzstd-jni.so";
+
   private static final List<String> FOLDER_PROPERTIES =
       List.of("ZstdTempFolder", "org.xerial.snappy.tempdir", "io.netty.native.workdir");
 
   private NativeLibraries() {}
 
-  /** Unpacks them in the temporary folder, or in the node's own if code cannot run from there. */
+  /** The folder among a release's libraries into which the build unpacks those that it can. */
+  public static Path unpackedIn(Path libraries) {
+    return libraries.resolve("linux-amd64");
+  }
+
+  public static boolean fitThisMachine() {
+    return System.getProperty("os.name").equals("Linux")
+        && System.getProperty("os.arch").equals("amd64");
+  }
+
   static synchronized void load(NodeKind kind, boolean tls, Path nodeFolder) throws IOException {
+    Path zstd = Path.of(System.getProperty("java.library.path"), ZSTD);
+    boolean isUnpacked = Files.isExecutable(zstd);
+    if (isUnpacked) {
+      System.getProperties().putIfAbsent("ZstdNativePath", zstd.toString());
+    }
+    // Snappy has a library for each C library, and chooses one as it unpacks.
+    if (isUnpacked && !needsSnappy(kind)) {
+      loadAll(kind, tls);
+    } else {
+      unpackAndLoad(kind, tls, nodeFolder);
+    }
+  }
+
+  private static boolean needsSnappy(NodeKind kind) {
+    return kind == NodeKind.GATEWAY || kind == NodeKind.ALL;
+  }
+
+  private static void loadAll(NodeKind kind, boolean tls) {
+    // Without it, Java's own sockets are used.
+    var _ = Epoll.isAvailable();
+    var _ = tls && OpenSsl.isAvailable();
+    if (kind == NodeKind.STORAGE || kind == NodeKind.ALL) {
+      Native.load();
+    }
+    if (needsSnappy(kind)) {
+      var _ = Snappy.maxCompressedLength(0);
+    }
+  }
+
+  /** Unpacks them in the temporary folder, or in the node's own if code cannot run from there. */
+  private static void unpackAndLoad(NodeKind kind, boolean tls, Path nodeFolder)
+      throws IOException {
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
     Path folder =
         Files.createTempDirectory(allowsCode(temporary) ? temporary : nodeFolder, "tallow-native");
     try {
       FOLDER_PROPERTIES.forEach(
           name -> System.getProperties().putIfAbsent(name, folder.toString()));
-      // Without it, Java's own sockets are used.
-      var _ = Epoll.isAvailable();
-      var _ = tls && OpenSsl.isAvailable();
-      if (kind == NodeKind.STORAGE || kind == NodeKind.ALL) {
-        Native.load();
-      }
-      if (kind == NodeKind.GATEWAY || kind == NodeKind.ALL) {
-        var _ = Snappy.maxCompressedLength(0);
-      }
+      loadAll(kind, tls);
     } catch (LinkageError | SnappyError failure) {
       throw new IOException(
           "cannot load native code from %s or %s. If both are mounted noexec, name another folder with TALLOW_JAVA_OPTIONS=-Djava.io.tmpdir=FOLDER"

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 
 /** Runs one node in the foreground. */
 @Command(
-    name = "server",
+    name = ServerCommand.NAME,
     description = "Run one node in the foreground, or a whole database in one process.",
     defaultValueProvider = ConfigFile.class,
     sortOptions = false,
@@ -27,6 +27,7 @@ import picocli.CommandLine.Option;
       "      --coordinators db1:4100,db2:4100,db3:4100 --credentials /etc/tallow/credentials"
     })
 public final class ServerCommand implements Callable<Integer> {
+  static final String NAME = "server";
   public static final String ONE_MACHINE = "--one-machine";
 
   @Option(names = "--role", required = true, description = "One of: ${COMPLETION-CANDIDATES}.")

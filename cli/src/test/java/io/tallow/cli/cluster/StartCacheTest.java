@@ -25,13 +25,14 @@ class StartCacheTest {
   }
 
   @Test
-  void storageNodesGetTheirOwnWhereThereIsOne() throws IOException {
+  void storageAndDiskNodesGetTheirOwnWhereThereIsOne() throws IOException {
     String general = write(top.resolve("tallow.aot"), 200);
     assertThat(flags(NodeKind.STORAGE)).containsExactly(general);
 
     String own = write(top.resolve("storage.aot"), 200);
     assertThat(flags(NodeKind.STORAGE)).containsExactly(own);
-    assertThat(flags(NodeKind.DISK)).containsExactly(general);
+    assertThat(flags(NodeKind.DISK)).containsExactly(own);
+    assertThat(flags(NodeKind.GATEWAY)).containsExactly(general);
   }
 
   @Test

@@ -46,7 +46,7 @@ public final class HedgedReads {
     boolean demoted;
     long demotedAt;
     final UsualDelay delay =
-        new UsualDelay(SHORTEST_SILENCE.multipliedBy(2), SHORTEST_SILENCE, LONGEST_SILENCE);
+        new UsualDelay(SHORTEST_SILENCE.plus(SHORTEST_SILENCE), SHORTEST_SILENCE, LONGEST_SILENCE);
 
     /** Far past {@link #LONGEST_SILENCE} only while the node is slow. */
     final UsualDelay slowDelay = new UsualDelay(Duration.ZERO, Duration.ZERO, LONGEST_WAIT);

@@ -39,7 +39,7 @@ final class ReplicaStream {
   private static final int WINDOW = 4;
   private static final int REQUEST_BYTES = 2 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
-  private static final Backoff TIMEOUTS = Backoff.doubling(TIMEOUT, TIMEOUT.multipliedBy(8));
+  private static final Backoff TIMEOUTS = Backoff.doubling(TIMEOUT, Duration.ofSeconds(8));
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
   /** A busy disk gets about two seconds of tries: when all are busy, rolling only adds work. */

@@ -49,7 +49,8 @@ final class Scrubber {
         .thenAccept(read ->
             read.ifPresent(
                 numbers -> noted = new Place(numbers[0], new ObjectName(numbers[1], numbers[2]))))
-        .whenComplete((_, _) -> loop.schedule(period.dividedBy(20), this::scrub));
+        .whenComplete(
+            (_, _) -> loop.schedule(Duration.ofNanos(period.toNanos() / 20), this::scrub));
   }
 
   private void scrub() {
@@ -91,7 +92,7 @@ final class Scrubber {
                 .verify(place.regionId(), place.name())
                 .thenCompose(bytes -> throttle.pay((long) bytes + BYTES_PER_FILE)))
         .thenCompose(failed ->
-            loop.nanoTime() - notedAt < period.dividedBy(20).toNanos()
+            loop.nanoTime() - notedAt < period.toNanos() / 20
                 ? CompletableFuture.completedFuture(failed)
                 : note(place));
   }

@@ -303,7 +303,8 @@ public final class Rewriter {
 
   private CompletableFuture<Boolean> inTurn(
       Supplier<CompletableFuture<Boolean>> rewrite, boolean mayWait) {
-    long fewRegions = services.config().flushAge().dividedBy(TIME_FOR_UNHURRIED_REWRITE);
+    long fewRegions =
+        services.config().flushAge().toMillis() / TIME_FOR_UNHURRIED_REWRITE.toMillis();
     // A deputy makes each request wait about as long again.
     fewRegions /= services.coordinator().deputy().isPresent() ? 2 : 1;
     isUnhurried = mayWait && !isBusy() && regions.all().size() <= fewRegions;

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  * owner. After a blackout most of the bytes are columns, which many owners of a cell need alike.
  */
 final class ColumnCache {
-  private static final Duration MEMORY = Columns.KEPT_FOR.multipliedBy(2);
+  private static final Duration MEMORY = Columns.KEPT_FOR.plus(Columns.KEPT_FOR);
 
   private final Loop loop;
   private final Network network;

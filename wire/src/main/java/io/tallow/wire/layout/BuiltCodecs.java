@@ -24,11 +24,11 @@ import java.util.stream.Stream;
 public final class BuiltCodecs {
   private BuiltCodecs() {}
 
-  /** Takes the folder of the module's classes. */
-  public static void main(String[] arguments) throws IOException {
+  /** Takes the folder of the module's classes, and the names of other records that are sent. */
+  public static void main(String[] arguments) throws IOException, ClassNotFoundException {
     Path classes = Path.of(arguments[0]);
     Set<Path> current = new HashSet<>();
-    for (Class<?> type : records()) {
+    for (Class<?> type : records(List.of(arguments).subList(1, arguments.length))) {
       Path file = classes.resolve(type.getName().replace('.', '/') + RecordCodec.SUFFIX + ".class");
       current.add(file);
       writeIfChanged(file, new RecordCodec(type).generate());
@@ -50,8 +50,11 @@ public final class BuiltCodecs {
     }
   }
 
-  private static List<Class<?>> records() {
+  private static List<Class<?>> records(List<String> others) throws ClassNotFoundException {
     Set<Class<?>> reached = new LinkedHashSet<>();
+    for (String name : others) {
+      reach(Class.forName(name), reached);
+    }
     Tagged.casesOf(Request.class)
         .forEach(request -> {
           reach(request, reached);

@@ -28,9 +28,9 @@ final class Frames {
   private static final Layout STAMPS = Layout.of(Stamped.class);
   private static final Layout FAILURES = Layout.of(Failure.class);
 
-  private record Stamped(long index) {}
+  record Stamped(long index) {}
 
-  private record Failure(ErrorCode code, String message) {}
+  record Failure(ErrorCode code, String message) {}
 
   private Frames() {}
 

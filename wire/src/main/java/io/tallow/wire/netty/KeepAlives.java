@@ -127,7 +127,7 @@ final class KeepAlives {
     void closed() {
       host.connections.remove(this);
       long now = loop.nanoTime();
-      if (isTested && now - testedAt < Sockets.UNACKNOWLEDGED_LIMIT.multipliedBy(2).toNanos()) {
+      if (isTested && now - testedAt < 2 * Sockets.UNACKNOWLEDGED_LIMIT.toNanos()) {
         host.connections.forEach(other -> other.sendIfSilent(HOST_NANOS, now));
       }
     }

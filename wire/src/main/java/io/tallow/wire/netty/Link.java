@@ -81,13 +81,15 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
   }
 
   final void send(ByteBuf frame) {
-    send(frame, requireNonNull(context).voidPromise());
+    addStamp();
+    addToChannel(frame, requireNonNull(context).voidPromise());
+    flushLater();
   }
 
   /** Completes the promise once the frame's memory is free. */
-  final void send(ByteBuf frame, ChannelPromise sent) {
+  final void send(Sink frame, ChannelPromise sent) {
     addStamp();
-    addToChannel(frame, sent);
+    addAlone(frame, sent);
     flushLater();
   }
 
@@ -99,7 +101,11 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
     if (gatheredBytes + frame.totalBytes() > DirectSocket.BYTES) {
       sendGathered();
     }
-    channelMayHoldBytes = channelMayHoldBytes && socket.channelHoldsBytes();
+    return isChannelEmpty(socket);
+  }
+
+  private boolean isChannelEmpty(DirectSocket of) {
+    channelMayHoldBytes = channelMayHoldBytes && of.channelHoldsBytes();
     return !channelMayHoldBytes;
   }
 
@@ -124,8 +130,22 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
       gathered.add(frame);
       gatheredBytes += frame.totalBytes();
     } else {
-      ChannelHandlerContext to = requireNonNull(context);
-      addToChannel(Frames.toBuffer(to.alloc(), frame), to.voidPromise());
+      addAlone(frame, requireNonNull(context).voidPromise());
+    }
+  }
+
+  private void addAlone(Sink frame, ChannelPromise sent) {
+    sendGathered();
+    if (socket == null || !isChannelEmpty(socket)) {
+      addToChannel(Frames.toBuffer(requireNonNull(context).alloc(), frame), sent);
+      return;
+    }
+    ByteBuf rest = socket.sendStart(frame);
+    if (rest.isReadable() || socket.channelHoldsBytes()) {
+      addToChannel(rest, sent);
+    } else {
+      Costs.MESSAGES.increment();
+      sent.trySuccess();
     }
   }
 

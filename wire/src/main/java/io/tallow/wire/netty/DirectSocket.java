@@ -3,7 +3,6 @@ package io.tallow.wire.netty;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A node gets a message every few milliseconds, and by then the code and data that it needs have
  * left the processor's caches. A channel's allocator, reference counts, pipeline and queue then
  * cost as much as the system call. So this class hears of each event first. The channel still
- * connects, closes, reports errors, and carries whatever the socket does not take at once. It carries
+ * connects, closes, reports errors, and carries whatever one system call does not. It carries
  * everything where there is no epoll.
  */
 public final class DirectSocket implements EpollIoHandle {
@@ -124,65 +123,6 @@ public final class DirectSocket implements EpollIoHandle {
     return sendFilled();
   }
 
-  /**
-   * Sends a frame of any size for as long as the socket takes it, and gives the rest, which the
-   * channel must get next. A buffer for all of a large frame would be fresh memory each time, whose
-   * pages cost more than the sending.
-   */
-  ByteBuf sendStart(Sink frame) {
-    var pieces = new Pieces((int) frame.totalBytes());
-    try {
-      startFilling();
-      frame.copyTo(pieces);
-    } catch (RuntimeException | Error failure) {
-      breakOff();
-      throw failure;
-    }
-    return pieces.rest == null ? Unpooled.EMPTY_BUFFER : pieces.rest;
-  }
-
-  private final class Pieces implements Sink.Target {
-    private int unsentBytes;
-    private @Nullable ByteBuf rest;
-
-    Pieces(int bytes) {
-      unsentBytes = bytes;
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) {
-      int done = 0;
-      while (done < length && rest == null) {
-        int size = Math.min(length - done, BYTES - buffers.filling.position());
-        buffers.write(bytes, offset + done, size);
-        done += size;
-        unsentBytes -= size;
-        if (buffers.filling.position() == BYTES || unsentBytes == 0) {
-          if (sendFilled() != null && unsentBytes > 0) {
-            rest = requireNonNull(channel).alloc().ioBuffer(unsentBytes);
-          }
-          startFilling();
-        }
-      }
-      if (rest != null) {
-        rest.writeBytes(bytes, offset + done, length - done);
-      }
-    }
-  }
-
-  /** Part of a frame may be missing, so nothing more may reach the peer. */
-  private void breakOff() {
-    try {
-      if (socket.isOpen()) {
-        socket.shutdown(/* read= */ false, /* write= */ true);
-      }
-    } catch (IOException _) {
-      // It is no longer connected.
-    }
-    // Not at once, since closing ends calls, and their senders may be in the middle of a step.
-    requireNonNull(channel).eventLoop().execute(channel::close);
-  }
-
   private ByteBuffer startFilling() {
     buffers.filling = tls == null ? buffers.wire : buffers.decrypted;
     return buffers.filling.clear();
@@ -200,8 +140,9 @@ public final class DirectSocket implements EpollIoHandle {
         sent = socket.sendAddress(buffers.wireAddress, 0, wire.position());
       }
     } catch (IOException broken) {
-      breakOff();
-      return requireNonNull(channel).newFailedFuture(broken);
+      // Not at once, since closing ends calls, and their senders may be in the middle of a step.
+      requireNonNull(channel).eventLoop().execute(channel::close);
+      return channel.newFailedFuture(broken);
     }
     return sent == wire.position() ? null : sendThroughChannel(wire.flip().position(sent));
   }

@@ -189,7 +189,7 @@ final class Inbound extends Link {
     if (unsent.hasRoom()) {
       ChannelPromise sent = context.newPromise();
       unsent.holdUntil(sent, (int) frame.totalBytes());
-      send(frame, sent);
+      send(Frames.toBuffer(context.alloc(), frame), sent);
     } else {
 
       fail(

@@ -81,15 +81,13 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
   }
 
   final void send(ByteBuf frame) {
-    addStamp();
-    addToChannel(frame, requireNonNull(context).voidPromise());
-    flushLater();
+    send(frame, requireNonNull(context).voidPromise());
   }
 
   /** Completes the promise once the frame's memory is free. */
-  final void send(Sink frame, ChannelPromise sent) {
+  final void send(ByteBuf frame, ChannelPromise sent) {
     addStamp();
-    addAlone(frame, sent);
+    addToChannel(frame, sent);
     flushLater();
   }
 
@@ -101,11 +99,7 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
     if (gatheredBytes + frame.totalBytes() > DirectSocket.BYTES) {
       sendGathered();
     }
-    return isChannelEmpty(socket);
-  }
-
-  private boolean isChannelEmpty(DirectSocket of) {
-    channelMayHoldBytes = channelMayHoldBytes && of.channelHoldsBytes();
+    channelMayHoldBytes = channelMayHoldBytes && socket.channelHoldsBytes();
     return !channelMayHoldBytes;
   }
 
@@ -130,22 +124,8 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
       gathered.add(frame);
       gatheredBytes += frame.totalBytes();
     } else {
-      addAlone(frame, requireNonNull(context).voidPromise());
-    }
-  }
-
-  private void addAlone(Sink frame, ChannelPromise sent) {
-    sendGathered();
-    if (socket == null || !isChannelEmpty(socket)) {
-      addToChannel(Frames.toBuffer(requireNonNull(context).alloc(), frame), sent);
-      return;
-    }
-    ByteBuf rest = socket.sendStart(frame);
-    if (rest.isReadable() || socket.channelHoldsBytes()) {
-      addToChannel(rest, sent);
-    } else {
-      Costs.MESSAGES.increment();
-      sent.trySuccess();
+      ChannelHandlerContext to = requireNonNull(context);
+      addToChannel(Frames.toBuffer(to.alloc(), frame), to.voidPromise());
     }
   }
 

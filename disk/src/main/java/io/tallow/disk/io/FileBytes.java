@@ -4,7 +4,7 @@ import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** Reads from files into new arrays. */
+/** Moves bytes between files and arrays. */
 public final class FileBytes {
   /** The JDK keeps, for each thread, a native buffer as large as its largest transfer. */
   private static final int TRANSFER_BYTES = 256 << 10;
@@ -13,11 +13,17 @@ public final class FileBytes {
 
   public static byte[] read(Volume.File file, long position, int length) throws IOException {
     byte[] bytes = new byte[length];
+    read(file, position, bytes, length);
+    return bytes;
+  }
+
+  /** Fills the start of an array. */
+  public static void read(Volume.File file, long position, byte[] into, int length)
+      throws IOException {
     for (int done = 0; done < length; done += TRANSFER_BYTES) {
       int size = Math.min(TRANSFER_BYTES, length - done);
-      file.read(position + done, ByteBuffer.wrap(bytes, done, size));
+      file.read(position + done, ByteBuffer.wrap(into, done, size));
     }
-    return bytes;
   }
 
   public static void write(Volume.File file, long position, byte[] bytes) throws IOException {

@@ -1,5 +1,8 @@
 package io.tallow.disk.log;
 
+import static io.tallow.disk.io.BigEndian.intAt;
+import static io.tallow.disk.io.BigEndian.longAt;
+
 import io.tallow.disk.LogRecord;
 import io.tallow.disk.io.Checksums;
 import io.tallow.disk.io.DamageException;
@@ -73,34 +76,38 @@ public final class EntryFormat {
   }
 
   /** Returns the directory's size, as the entry's first bytes claim it. It is not verified. */
-  static long directoryBytes(byte[] start) {
-    long count = Integer.toUnsignedLong(ByteBuffer.wrap(start).getInt(Integer.BYTES));
-    return HEADER_BYTES + count * SLOT_BYTES;
+  static long directoryBytes(byte[] bytes, int start) {
+    return HEADER_BYTES + Integer.toUnsignedLong(intAt(bytes, start + Integer.BYTES)) * SLOT_BYTES;
   }
 
-  /** Reads the directory from the entry, or from enough of its start. */
-  static Directory directory(byte[] start) throws DamageException {
-    if (start.length < HEADER_BYTES || directoryBytes(start) > start.length) {
+  /** Reads the directory from part of an array, which holds the entry or enough of its start. */
+  static Directory directory(byte[] bytes, int start, int length) throws DamageException {
+    if (length < HEADER_BYTES || directoryBytes(bytes, start) > length) {
       throw new DamageException("a log entry is cut short");
     }
-    int offset = (int) directoryBytes(start);
-    ByteBuffer in = ByteBuffer.wrap(start);
-    Checksums.verify(start, Integer.BYTES, offset - Integer.BYTES, in.getInt());
-    int count = in.getInt();
-    long lease = in.getLong();
-    long entry = in.getLong();
-    List<Slot> slots = new ArrayList<>(count);
-    for (int i = 0; i < count; i++) {
-      Slot slot = new Slot(in.getLong(), in.getLong(), offset, in.getInt(), in.getInt());
-      slots.add(slot);
-      offset += slot.length();
+    int size = (int) directoryBytes(bytes, start);
+    Checksums.verify(bytes, start + Integer.BYTES, size - Integer.BYTES, intAt(bytes, start));
+    long lease = longAt(bytes, start + 8);
+    long entry = longAt(bytes, start + 16);
+    List<Slot> slots = new ArrayList<>((size - HEADER_BYTES) / SLOT_BYTES);
+    int offset = size;
+    for (int at = start + HEADER_BYTES; at < start + size; at += SLOT_BYTES) {
+      int payloadBytes = intAt(bytes, at + 16);
+      slots.add(
+          new Slot(
+              longAt(bytes, at),
+              longAt(bytes, at + 8),
+              offset,
+              payloadBytes,
+              intAt(bytes, at + 20)));
+      offset += payloadBytes;
     }
     return new Directory(lease, entry, slots, offset);
   }
 
   /** Checks every byte of an entry. */
   static Directory verify(byte[] entry) throws DamageException {
-    Directory directory = directory(entry);
+    Directory directory = directory(entry, 0, entry.length);
     if (directory.entryBytes() != entry.length) {
       throw new DamageException("a log entry has the wrong length");
     }

@@ -14,14 +14,19 @@ final class EntryReader {
     return bytes;
   }
 
-  /** Takes the directory from the entry's first bytes, and reads more if they are too few. */
-  static Directory directory(Location location, byte[] start) throws IOException {
-    if (start.length < EntryFormat.HEADER_BYTES
-        || EntryFormat.directoryBytes(start) > location.length()) {
+  /**
+   * Takes the directory from the entry's first bytes, which are part of an array, and reads more if
+   * they are too few.
+   */
+  static Directory directory(Location location, byte[] bytes, int start, int length)
+      throws IOException {
+    if (length < EntryFormat.HEADER_BYTES
+        || EntryFormat.directoryBytes(bytes, start) > location.length()) {
       throw new DamageException("a log entry is cut short");
     }
-    int size = (int) EntryFormat.directoryBytes(start);
-    return EntryFormat.directory(
-        size <= start.length ? start : location.file().read(location.position(), size));
+    int size = (int) EntryFormat.directoryBytes(bytes, start);
+    return size <= length
+        ? EntryFormat.directory(bytes, start, length)
+        : EntryFormat.directory(location.file().read(location.position(), size), 0, size);
   }
 }

@@ -1,5 +1,8 @@
 package io.tallow.disk.log;
 
+import static io.tallow.disk.io.BigEndian.intAt;
+import static io.tallow.disk.io.BigEndian.longAt;
+
 import io.tallow.disk.io.Checksums;
 import io.tallow.disk.io.FileBytes;
 import io.tallow.disk.io.FileHeader;
@@ -187,6 +190,10 @@ final class JournalFile {
     return FileBytes.read(handle(), position, length);
   }
 
+  void read(int position, byte[] into, int length) throws IOException {
+    FileBytes.read(handle(), position, into, length);
+  }
+
   /** Never zero, so that a search passes quickly over unwritten space. */
   int marker() {
     return (int) salt | 1;
@@ -196,19 +203,23 @@ final class JournalFile {
     ByteBuffer out = ByteBuffer.allocate(FRAME_BYTES);
     out.putInt(marker()).putInt(frame.length()).putInt(frame.syncedBefore());
     out.putLong(frame.lease()).putLong(frame.entry());
-    return out.putInt(checksum(out.array(), frame.position())).array();
+    return out.putInt(checksum(out.array(), 0, frame.position())).array();
   }
 
-  @Nullable Frame decode(byte[] bytes, int position) {
-    ByteBuffer in = ByteBuffer.wrap(bytes);
-    if (bytes.length < FRAME_BYTES || in.getInt() != marker()) {
+  /** Gives the frame at an index of an array, if it is the one for that position of the file. */
+  @Nullable Frame decode(byte[] bytes, int at, int position) {
+    if (intAt(bytes, at) != marker() || intAt(bytes, at + 28) != checksum(bytes, at, position)) {
       return null;
     }
-    Frame frame = new Frame(position, in.getInt(), in.getInt(), in.getLong(), in.getLong());
-    return in.getInt() == checksum(bytes, position) ? frame : null;
+    return new Frame(
+        position,
+        intAt(bytes, at + 4),
+        intAt(bytes, at + 8),
+        longAt(bytes, at + 12),
+        longAt(bytes, at + 20));
   }
 
-  private int checksum(byte[] frame, int position) {
-    return Checksums.of(frame, 0, FRAME_BYTES - Integer.BYTES) ^ (int) (salt >>> 32) ^ position;
+  private int checksum(byte[] bytes, int at, int position) {
+    return Checksums.of(bytes, at, FRAME_BYTES - Integer.BYTES) ^ (int) (salt >>> 32) ^ position;
   }
 }

@@ -5,9 +5,7 @@ import io.tallow.disk.io.FileHeader;
 import io.tallow.disk.log.EntryFormat.Directory;
 import io.tallow.disk.log.JournalFile.Frame;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -44,6 +42,7 @@ final class JournalScan {
   private final JournalFile file;
   private final int size;
   private final NavigableMap<Integer, IOException> unreadable = new TreeMap<>();
+  private final byte[] start = new byte[USUAL_START_BYTES];
 
   private JournalScan(JournalFile file, int size) {
     this.file = file;
@@ -73,7 +72,8 @@ final class JournalScan {
       return;
     }
     // Frames stand on their own, so a damaged header costs nothing.
-    JournalFile.HEADER.check(read(0, FileHeader.BYTES), file.path());
+    read(0, start, FileHeader.BYTES);
+    JournalFile.HEADER.check(start, file.path());
     Deque<Piece> unmarked = new ArrayDeque<>();
     int synced = 0;
     for (int position = FileHeader.BYTES; position + JournalFile.FRAME_BYTES <= size; ) {
@@ -123,18 +123,19 @@ final class JournalScan {
   }
 
   private Piece pieceAt(int position) {
-    byte[] start = read(position, Math.min(USUAL_START_BYTES, size - position));
-    Frame frame = file.decode(start, position);
+    int length = Math.min(start.length, size - position);
+    read(position, start, length);
+    Frame frame = file.decode(start, 0, position);
     int end = frame == null ? nextFrame(position + 1) : Math.min(frame.end(), size);
     int entryPosition = position + JournalFile.FRAME_BYTES;
-    byte[] entryStart = Arrays.copyOfRange(start, JournalFile.FRAME_BYTES, start.length);
     Location room = new Location(file, entryPosition, end - entryPosition);
-    return new Piece(position, end, frame, directory(room, entryStart));
+    return new Piece(position, end, frame, directory(room, length - JournalFile.FRAME_BYTES));
   }
 
-  private static @Nullable Directory directory(Location room, byte[] start) {
+  /** The entry's first bytes follow its frame in {@link #start}. */
+  private @Nullable Directory directory(Location room, int bytesRead) {
     try {
-      Directory directory = EntryReader.directory(room, start);
+      Directory directory = EntryReader.directory(room, start, JournalFile.FRAME_BYTES, bytesRead);
       return directory.entryBytes() <= room.length() ? directory : null;
     } catch (IOException _) {
       return null;
@@ -161,15 +162,24 @@ final class JournalScan {
 
   /** Returns the position of the first frame from a position on, or the file's size. */
   private int nextFrame(int from) {
+    boolean[] isOfMarker = new boolean[1 << Byte.SIZE];
+    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+      isOfMarker[(file.marker() >>> shift) & 0xff] = true;
+    }
+    byte[] window = new byte[Math.min(SEARCH_BYTES, size - from)];
     int step = SEARCH_BYTES - JournalFile.FRAME_BYTES;
     for (int base = from; base + JournalFile.FRAME_BYTES <= size; base += step) {
-      byte[] window = read(base, Math.min(SEARCH_BYTES, size - base));
-      ByteBuffer view = ByteBuffer.wrap(window);
-      for (int i = 0; i + JournalFile.FRAME_BYTES <= window.length; i++) {
-        if (view.getInt(i) == file.marker()
-            && file.decode(Arrays.copyOfRange(window, i, i + JournalFile.FRAME_BYTES), base + i)
-                != null) {
-          return base + i;
+      int length = Math.min(SEARCH_BYTES, size - base);
+      read(base, window, length);
+      int last = length - JournalFile.FRAME_BYTES;
+      // A marker that starts at any of four places covers the last of them.
+      for (int four = 0; four <= last; four += Integer.BYTES) {
+        if (isOfMarker[window[four + Integer.BYTES - 1] & 0xff]) {
+          for (int at = four; at < four + Integer.BYTES && at <= last; at++) {
+            if (file.decode(window, at, base + at) != null) {
+              return base + at;
+            }
+          }
         }
       }
     }
@@ -177,22 +187,25 @@ final class JournalScan {
   }
 
   /** Gives zeros for the sectors that cannot be read, which thus count as damaged. */
-  private byte[] read(int position, int length) {
+  private void read(int position, byte[] into, int length) {
+    try {
+      file.read(position, into, length);
+    } catch (IOException _) {
+      for (int from = position; from < position + length; ) {
+        int sector = from - from % SECTOR_BYTES;
+        int count = Math.min(position + length, sector + SECTOR_BYTES) - from;
+        System.arraycopy(readInSector(sector, from, count), 0, into, from - position, count);
+        from += count;
+      }
+    }
+  }
+
+  private byte[] readInSector(int sector, int position, int length) {
     try {
       return file.read(position, length);
     } catch (IOException failure) {
-      int sector = position - position % SECTOR_BYTES;
-      byte[] bytes = new byte[length];
-      if (position + length <= sector + SECTOR_BYTES) {
-        unreadable.put(sector, failure);
-        return bytes;
-      }
-      for (; sector < position + length; sector += SECTOR_BYTES) {
-        int from = Math.max(position, sector);
-        int count = Math.min(position + length, sector + SECTOR_BYTES) - from;
-        System.arraycopy(read(from, count), 0, bytes, from - position, count);
-      }
-      return bytes;
+      unreadable.put(sector, failure);
+      return new byte[length];
     }
   }
 }

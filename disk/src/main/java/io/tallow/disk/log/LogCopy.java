@@ -25,12 +25,23 @@ final class LogCopy {
   record Wanted(long entry, Stretch stretch, @Nullable Location location) {}
 
   /** The entries up to an end that are read from one stretch. */
-  private record Part(long end, Stretch stretch) {}
+  private static final class Part {
+    long end;
+    final Stretch stretch;
+
+    Part(long end, Stretch stretch) {
+      this.end = end;
+      this.stretch = stretch;
+    }
+  }
 
   private final IndexCache indexes;
 
   /** By their first entries. They do not overlap. */
   private final NavigableMap<Long, Part> parts = new TreeMap<>();
+
+  /** The part that took the latest entry, unless parts have been cut since. */
+  private @Nullable Part latest;
 
   private final Ranges present = new Ranges();
   private final NavigableSet<Long> damaged = new TreeSet<>();
@@ -46,24 +57,29 @@ final class LogCopy {
   /** Adds an entry. A later copy replaces an earlier one, which may have been damaged. */
   void add(Directory directory, Location location) {
     long entry = directory.entry();
+    boolean isNewest = entry >= endEntry;
     noteExistence(entry);
     if (entry < trimmedBefore) {
       return;
     }
-    remove(entry, entry + 1);
-    Map.Entry<Long, Part> before = parts.lowerEntry(entry);
-    boolean continues =
-        before != null
-            && before.getValue().end == entry
-            && before.getValue().stretch.canTake(entry, location);
-    Stretch stretch =
-        continues ? requireNonNull(before).getValue().stretch : new Stretch(directory, location);
-    stretch.add(directory, location);
-    put(continues ? requireNonNull(before).getKey() : entry, new Part(entry + 1, stretch));
-    indexes.count(stretch);
-    endsByFile.mergeLong(location.file().number(), entry + 1, Math::max);
+    Part part = latest;
+    if (!isNewest || part == null || part.end != entry) {
+      remove(entry, entry + 1);
+      damaged.remove(entry);
+      Map.Entry<Long, Part> before = parts.lowerEntry(entry);
+      part = before == null ? null : before.getValue();
+    }
+    if (part == null || part.end != entry || !part.stretch.canTake(entry, location)) {
+      part = new Part(entry, new Stretch(directory, location));
+      put(entry, part);
+    }
+    latest = part;
+    part.end++;
+    part.stretch.add(directory, location);
+    indexes.count(part.stretch);
+    long file = location.file().number();
+    endsByFile.put(file, Math.max(endsByFile.get(file), entry + 1));
     present.add(entry);
-    damaged.remove(entry);
   }
 
   private void put(long first, Part part) {
@@ -83,11 +99,12 @@ final class LogCopy {
 
   /** Cuts a range of entries out of the parts. */
   private void remove(long from, long end) {
+    latest = null;
     for (Map.Entry<Long, Part> last;
         (last = parts.lowerEntry(end)) != null && last.getValue().end > from; ) {
       Part part = last.getValue();
       if (part.end > end) {
-        put(end, part);
+        put(end, new Part(part.end, part.stretch));
       }
       if (last.getKey() < from) {
         put(last.getKey(), new Part(from, part.stretch));

@@ -1,7 +1,6 @@
 package io.tallow.disk.log;
 
 import io.tallow.disk.log.EntryFormat.Directory;
-import io.tallow.disk.log.EntryFormat.Slot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -44,12 +43,14 @@ final class StretchIndex {
     positions[number] = location.position();
     lengths[number] = location.length();
     if (isNew) {
-      for (Slot slot : directory.slots()) {
-        int last = lastRecords.get(slot.regionId());
+      for (int i = 0; i < directory.slots().size(); i++) {
+        long regionId = directory.slots().get(i).regionId();
+        int last = lastRecords.put(regionId, previousRecords.size());
         if (last == NONE || entriesOfRecords.getShort(last) != number) {
-          lastRecords.put(slot.regionId(), previousRecords.size());
           previousRecords.add(last);
           entriesOfRecords.add((short) number);
+        } else {
+          lastRecords.put(regionId, last);
         }
       }
     }

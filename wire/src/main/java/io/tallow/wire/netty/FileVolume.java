@@ -163,11 +163,12 @@ public final class FileVolume implements Volume {
     @Override
     public void read(long position, ByteBuffer into) throws IOException {
       for (long next = position; into.hasRemaining(); ) {
+        int start = into.position();
         int count = channel.read(window(into), next);
         if (count < 0) {
           throw new EOFException("the file ends before byte " + next);
         }
-        into.position(into.position() + count);
+        into.position(start + count);
         next += count;
       }
     }
@@ -175,8 +176,9 @@ public final class FileVolume implements Volume {
     @Override
     public void write(long position, ByteBuffer from) throws IOException {
       for (long next = position; from.hasRemaining(); ) {
+        int start = from.position();
         int count = channel.write(window(from), next);
-        from.position(from.position() + count);
+        from.position(start + count);
         next += count;
       }
     }
@@ -197,9 +199,9 @@ public final class FileVolume implements Volume {
     }
 
     private static ByteBuffer window(ByteBuffer buffer) {
-      int length = buffer.remaining();
-      return buffer.slice(
-          buffer.position(), buffer.isDirect() ? length : Math.min(length, MAX_TRANSFER));
+      return buffer.isDirect() || buffer.remaining() <= MAX_TRANSFER
+          ? buffer
+          : buffer.slice(buffer.position(), MAX_TRANSFER);
     }
   }
 }

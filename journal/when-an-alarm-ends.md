@@ -19,7 +19,7 @@ What can be known is why a row left the result: the data changed, or only `now()
 
 | Case | What the second look would do | Rule |
 |---|---|---|
-| The window ends at `now()`, as the manual advises | It hides the cool row, so every resolution is five minutes late | An end within a minute of `now()`, or later, moves on with the clock. An earlier end stays, since such a window compares with the past. |
+| The window ends at `now()`, as the manual advises | It hides the cool row, so every resolution is five minutes late | The latest end moves on with the clock. See [below](#finding-a-windows-end). |
 | The query compares this minute with the one before | Both ends move, and the earlier window takes in the hot row | An end before `now()` stays if another window starts at it or ends later. The binder meets them in any order, so the query may have to run twice. |
 | A TTL cuts into the window | Expiry looks like a change of data | A result that may lack expired rows refutes nothing. Without a window, that is a TTL under an hour. |
 | The table was swapped for an empty one | Likewise, until the copy | Nothing is refuted while a table that the run read lives on under another name. `TRUNCATE` does refute. |
@@ -31,6 +31,19 @@ Each notice now carries its run's `now()` and tables in `generatorURL`, and a ga
 The alarm's `startsAt` was no substitute: a count over the whole time since then refutes an alert on "too few rows".
 
 Alarms that aged out at different runs need a query each, so a run asks at most three, the longest unasked first. A query that never reads the clock needs none.
+
+## Finding a window's end
+
+The binder first looked for `time <= constant`, and each other way to write an end hid the cool rows.
+
+| Option | Outcome |
+|---|---|
+| More forms | Not built. The list has no end. |
+| Let a row pass if it does at either `now()` | Not built. It needs no forms, but cannot tell which window is the latest, so a hot row ages into the window that it is compared with. |
+| Try each test of one time on about 2,200 times around `now()`, and bisect | Chosen. A test that passes in one stretch is a window, whatever its form. One of the hour of the day passes in many, and stays. |
+
+A subquery runs first, unless it reads stored times: such an end follows the rows by itself. An end over a minute ago used to stay always, to protect a comparison with a `last()` that has no window. Now the scans say whether the query reads beyond it.
+The trial cannot tell an end that is a literal from one that follows the clock, so a literal moves too if it is the query's latest end.
 
 ## Cost
 

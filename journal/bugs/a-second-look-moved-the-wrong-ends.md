@@ -4,6 +4,6 @@
 
 **Cause.** The [second look](../when-an-alarm-ends.md) moved every end of the last minute, but only in the top-level conditions of `WHERE` and `ON`.
 
-**Fix.** An end that another window follows stays, and those three forms are searched. Still open: an end in a subquery, a difference or a local time, or over a minute ago. Such alarms resolve five minutes late. Moving older ends would break a comparison of a past window with a `last()` that has none.
+**Fix.** An end that another window follows stays, and those three forms are searched. That left out an end in a subquery, a difference or a local time, or over a minute ago, whose alarms resolved five minutes late. The binder now [finds an end by trying times](../when-an-alarm-ends.md#finding-a-windows-end).
 
 **Test.** `HeldAlarmsTest.aWindowThatIsComparedWithALaterOneKeepsItsEnd` and `aCoolRowEndsAnAlarm…`.

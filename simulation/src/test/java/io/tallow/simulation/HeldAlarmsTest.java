@@ -7,7 +7,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alarm ends when data refutes it, and is held if its rows have only aged out (S31). */
 class HeldAlarmsTest extends AlertStage {
@@ -80,13 +79,90 @@ class HeldAlarmsTest extends AlertStage {
     assertThat(manager.firing("hot")).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail("a second look moves only an end that is a constant of the last minute")
-  void aCoolRowEndsAnAlarmHoweverTheEndIsWritten() {
-    fire(HOT.replace(WINDOW, "now() - time BETWEEN INTERVAL '0 seconds' AND INTERVAL '5 minutes'"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "now() - time BETWEEN INTERVAL '0 seconds' AND INTERVAL '5 minutes'",
+        WINDOW + " AND time <= (SELECT now())",
+        WINDOW + " AND time <= (SELECT now() - seconds * INTERVAL '1 second' FROM lag)",
+        WINDOW + " AND time AT TIME ZONE 'Asia/Tokyo' <= now() AT TIME ZONE 'Asia/Tokyo'",
+        WINDOW + " AND time::timestamp <= localtimestamp",
+        WINDOW + " AND NOT extract(epoch FROM time) > extract(epoch FROM now())",
+        WINDOW + " AND date_trunc('second', time) < date_trunc('second', now())",
+        "abs(extract(epoch FROM now() - time) - 150) <= 150"
+      })
+  void aCoolRowEndsAnAlarmHoweverTheEndIsWritten(String window) {
+    run("CREATE TABLE lag (seconds BIGINT PRIMARY KEY)", "INSERT INTO lag VALUES (1)");
+    fire(HOT.replace(WINDOW, window));
+    oil("b", 90);
+    pass(4);
     oil("a", 10);
-    pass(30);
+    pass(4);
+    assertThat(manager.firing("hot", "farm")).containsExactly("b");
+    pass(330);
+    assertThat(manager.firing("hot", "farm")).as("held").containsExactly("b");
+    oil("b", 10);
+    pass(4);
     assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        WINDOW + " AND time <= now() - INTERVAL '2 minutes'",
+        "now() - time BETWEEN INTERVAL '2 minutes' AND INTERVAL '5 minutes'"
+      })
+  void aCoolRowEndsAnAlarmWhenItEntersAWindowThatEndsEarly(String window) {
+    run(
+        "INSERT INTO t VALUES ('a', now() - INTERVAL '3 minutes', 90),"
+            + " ('a', now() - INTERVAL '100 seconds', 10)",
+        "CREATE ALERT hot EVERY '1 second' AS " + HOT.replace(WINDOW, window));
+    pass(15);
+    assertThat(manager.firing("hot")).hasSize(1);
+    pass(10);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  /** The hot row ages into the earlier window, and no new row comes. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "time <= now() - INTERVAL '2 minutes'",
+        "now() - time >= INTERVAL '2 minutes'",
+        "time <= (SELECT now() - INTERVAL '2 minutes')"
+      })
+  void aWindowThatIsComparedWithTheLatestRowKeepsItsEnd(String end) {
+    run(
+        "INSERT INTO t VALUES ('a', now() - INTERVAL '3 minutes', 60),"
+            + " ('a', now() - INTERVAL '110 seconds', 95)",
+        "CREATE ALERT hot EVERY '1 second' AS SELECT farm FROM t GROUP BY 1 HAVING"
+            + " last(oil, time) - last(oil, time) FILTER (WHERE %s) > 10".formatted(end));
+    pass(30);
+    assertThat(resolved).isEmpty();
+    assertThat(manager.firing("hot")).hasSize(1);
+    oil("a", 60);
+    pass(3);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  /** No row that the test leaves out may refute an alarm. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "time <= (SELECT min(time) FROM t)",
+        "extract(epoch FROM time)::bigint % 60 = (SELECT second FROM chosen)"
+      })
+  void aTestOfTheTimeThatIsNoWindowStaysAsItIs(String test) {
+    oil("a", 90);
+    run(
+        "CREATE TABLE chosen (second BIGINT PRIMARY KEY)",
+        "INSERT INTO chosen SELECT extract(epoch FROM time)::bigint % 60 FROM t",
+        "CREATE ALERT hot EVERY '1 second' AS " + BRIEF.replace("GROUP", "AND " + test + " GROUP"));
+    pass(4);
+    oil("a", 10);
+    pass(40);
+    assertThat(resolved).isEmpty();
+    assertThat(manager.firing("hot")).hasSize(1);
   }
 
   @ParameterizedTest

@@ -58,6 +58,9 @@ final class Reading implements ScanWatcher {
   @Override
   public void scanning(TableSchema table, ScanPlan plan) {
     tables.put(table.id(), table.name().hashCode());
+    if (table.hasTime() && plan.maxTime() > 0) {
+      ends.noteScan(plan.maxTime() - laterNanos);
+    }
     mayLackExpiredRows |=
         table.ttlNanos() > 0
             && (plan.minTime() == Long.MIN_VALUE

@@ -4,11 +4,12 @@ import java.time.Duration;
 
 /**
  * Decides which of a query's windows reach to the present, when its {@code now()} lies in the past
- * (S31). One that another window follows is there for comparison, and keeps its end. The windows
- * come one at a time, so a query that {@link #hasMisjudged} must run again with the same object.
+ * (S31): only its latest do. One that the query reads beyond is there for comparison, and keeps its
+ * end. Windows and scans come one at a time, so a query that {@link #hasMisjudged} must run again
+ * with the same object.
  */
 public final class WindowEnds {
-  /** A window may end a little early, for late rows. One that ends earlier is about the past. */
+  /** A scan does not show which rows count, so it keeps no end that is so close to now(). */
   private static final long SETTLING_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** Bounds at the same time differ by their rounding to microseconds. */
@@ -17,17 +18,21 @@ public final class WindowEnds {
   private final long now;
 
   /** An end before this has a later window after it. */
-  private long horizon;
+  private long horizon = Long.MIN_VALUE;
 
   private long earliestMoved = Long.MAX_VALUE;
 
   public WindowEnds(long now) {
     this.now = now;
-    horizon = now - SETTLING_NANOS;
   }
 
   public void noteStart(long start) {
     horizon = Math.clamp(Math.min(start, now) + ROUNDING_NANOS, horizon, now);
+  }
+
+  /** Takes the last time that a scan reads, less what the ends have moved. */
+  public void noteScan(long last) {
+    horizon = Math.max(horizon, Math.min(last, now - SETTLING_NANOS) - ROUNDING_NANOS);
   }
 
   /** Takes a window's end, and gives whether it moves on with the clock. */

@@ -284,7 +284,7 @@ final class Aggregates {
 
   private Expression filter(Syntax condition) {
     Expression bound = arguments.binder().bind(condition, ValueType.BOOLEAN, "FILTER");
-    return LaterRows.admit(List.of(bound), arguments.binder().context()).getFirst();
+    return LaterRows.admit(List.of(bound), arguments.binder().place()).getFirst();
   }
 
   private void refuseWithinGroup() {

@@ -46,6 +46,10 @@ final class Binder {
     return context;
   }
 
+  Clause place() {
+    return place;
+  }
+
   MicrosecondRule microseconds() {
     return new MicrosecondRule(place.scope());
   }

@@ -60,7 +60,7 @@ public final class Conditions {
             Expressions.conjuncts(clause.binder("WHERE").bind(part, ValueType.BOOLEAN, place)));
       }
     }
-    return LaterRows.admit(all, clause.scope().context());
+    return LaterRows.admit(all, clause);
   }
 
   private Expression marked(Clause clause, Syntax part, String place) {

@@ -124,7 +124,7 @@ final class JoinBinder {
     Relation joined = clause.scope().relation();
     if (written.on() != null) {
       Expression on = clause.binder("JOIN/ON").bind(written.on(), ValueType.BOOLEAN, "JOIN/ON");
-      conditions.addAll(LaterRows.admit(Expressions.conjuncts(on), scope.context()));
+      conditions.addAll(LaterRows.admit(Expressions.conjuncts(on), clause));
     } else if (written.natural() || !written.using().isEmpty()) {
       joined = both(using(written.natural() ? commonNames() : written.using()));
     }

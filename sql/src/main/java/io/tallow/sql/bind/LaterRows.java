@@ -1,10 +1,16 @@
 package io.tallow.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
 import java.util.List;
 
 /**
@@ -12,50 +18,84 @@ import java.util.List;
  * window that ends at {@code now()} would otherwise hide all that could change its result.
  */
 final class LaterRows {
-  private LaterRows() {}
+  private final Clause clause;
+  private final Session.Clock clock;
 
-  /** Moves the ends of the windows in a WHERE, an ON or a FILTER along with the clock. */
-  static List<Expression> admit(List<Expression> conditions, Context context) {
-    // A query that looks back has no template, and a look at the session would spoil one.
-    Session.Clock clock = context.conditions() == null ? context.session().clock() : null;
-    return clock == null ? conditions : admit(conditions, clock, false);
+  private LaterRows(Clause clause, Session.Clock clock) {
+    this.clause = clause;
+    this.clock = clock;
   }
 
-  private static List<Expression> admit(
-      List<Expression> conditions, Session.Clock clock, boolean isNegated) {
+  /** Moves the ends of the windows in a WHERE, an ON or a FILTER along with the clock. */
+  static List<Expression> admit(List<Expression> conditions, Clause clause) {
+    Context context = clause.scope().context();
+    // A query that looks back has no template, and a look at the session would spoil one.
+    if (context.conditions() != null || !context.session().looksBack()) {
+      return conditions;
+    }
+    return new LaterRows(clause, requireNonNull(context.session().clock()))
+        .admit(conditions, false);
+  }
+
+  private List<Expression> admit(List<Expression> conditions, boolean isNegated) {
     return conditions.stream()
-        .map(each -> each instanceof Expression.Call test ? admit(test, clock, isNegated) : each)
+        .map(each -> each instanceof Expression.Call test ? admit(test, isNegated) : each)
         .toList();
   }
 
-  private static Expression admit(Expression.Call test, Session.Clock clock, boolean isNegated) {
+  private Expression admit(Expression.Call test, boolean isNegated) {
     Operation operation = test.operation();
     return switch (operation) {
       case AND, OR, NOT ->
           new Expression.Call(
               operation,
-              admit(test.arguments(), clock, isNegated ^ (operation == Operation.NOT)),
+              admit(test.arguments(), isNegated ^ (operation == Operation.NOT)),
               test.type());
-      case LESS, LESS_OR_EQUAL -> admitBound(test, clock, !isNegated);
-      case GREATER, GREATER_OR_EQUAL -> admitBound(test, clock, isNegated);
-      default -> test;
+      default -> admitBound(test, isNegated);
     };
   }
 
-  private static Expression admitBound(Expression.Call test, Session.Clock clock, boolean isEnd) {
-    if (test.argument(1) instanceof Constant bound
-        && bound.type() == ValueType.TIMESTAMP
-        && bound.hasValue()) {
-      long time = bound.asLong();
-      if (!isEnd) {
-        clock.ends().noteStart(time);
-      } else if (time < Long.MAX_VALUE - clock.laterNanos() && clock.ends().moves(time)) {
-        return Calls.test(
-            test.operation(),
-            test.argument(0),
-            Constant.of(bound.type(), time + clock.laterNanos()));
-      }
+  private Expression admitBound(Expression test, boolean isNegated) {
+    Expression wanted = withSubqueryValues(isNegated ? Calls.test(Operation.NOT, test) : test);
+    PassingTimes window = PassingTimes.of(wanted, clock.now(), clause.scope().context().zone());
+    if (window == null) {
+      return test;
     }
-    return test;
+    Long first = window.first();
+    Long last = window.last();
+    if (first != null) {
+      clock.ends().noteStart(first);
+    }
+    if (last == null || !clock.ends().moves(last)) {
+      return test;
+    }
+    Expression moved = bound(window, Operation.LESS_OR_EQUAL, last + clock.laterNanos());
+    if (first != null) {
+      moved = Calls.test(Operation.AND, bound(window, Operation.GREATER_OR_EQUAL, first), moved);
+    }
+    return isNegated ? Calls.test(Operation.NOT, moved) : moved;
+  }
+
+  private static Expression bound(PassingTimes window, Operation operation, long time) {
+    return Calls.test(operation, window.time(), Constant.of(ValueType.TIMESTAMP, time));
+  }
+
+  /** A bound that stored times decide stays, since it follows the rows and not the clock. */
+  private Expression withSubqueryValues(Expression test) {
+    Node subqueries = clause.subqueries().attach(Node.ONE_ROW, List.of(test));
+    Node whole = Nodes.within(clause.scope().sharedQueries(), subqueries);
+    boolean testsTime =
+        Expressions.reads(
+            test, column -> column.type().isTimestamp() && !Nodes.provides(subqueries, column));
+    return subqueries instanceof Node.Join
+            && testsTime
+            && Nodes.referenced(whole).stream().noneMatch(column -> isStoredTime(column, whole))
+        ? new EarlySubqueries(clause.scope()).putInto(List.of(test), subqueries).getFirst()
+        : test;
+  }
+
+  private static boolean isStoredTime(Column column, Node rows) {
+    return column.type().isTimestamp()
+        && Nodes.any(rows, step -> step instanceof Node.Table && Nodes.provides(step, column));
   }
 }

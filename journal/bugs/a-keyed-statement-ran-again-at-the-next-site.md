@@ -4,8 +4,11 @@
 
 **Cause.** A restore left out the idempotency keys.
 
-**Fix.** A database that is restored from an archive under its own name gets its spent keys and its `INSERT`s' outcomes. A tenant's spent key is a hash that includes the database's id, so inherited keys are filed with the former id. Statements that only add a table or a column spend no key, and are harmless to repeat.
+**Fix.** A database that is restored from an archive under its own name gets its spent keys and its `INSERT`s' outcomes. A tenant's spent key is a hash that includes the database's id, so inherited keys are filed with the former id.
 
 **Test.** `HandOverTest.keyedStatementsTakeNoSecondEffectAtTheNextSites`, and `InheritedKeysTest`.
 
 **That fix caused a bug,** which a second outside test found: an `INSERT` that the hand-over had refused was noted as failed, and so could not run at the next site. The leader now gives no key away while writes are refused (`aKeyedInsertThatWasRefusedRunsLater`).
+
+**It also rested on a wrong guess:** that a statement which only adds is harmless to repeat. A repeated `CREATE TABLE` brought back a table that had been dropped since. Such a statement spends no key, and only its result stops a repeat.
+Spending its key would let creations displace the keys of drops, and add to every commit. So a restore takes the keys of the checkpoint's successful results as spent, as far as there is room (`aKeyedCreationDoesNotBringBackATableAtTheNextSite`). A database that was dropped is not restored, so a repeat of its `CREATE DATABASE` still runs.

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hand-over leaves nothing acknowledged out of the archive (S30). */
 final class HandOverTest extends SqlStage {
@@ -469,7 +468,6 @@ final class HandOverTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail("A statement that only adds spends no key, and a restore brings no results")
   void aKeyedCreationDoesNotBringBackATableAtTheNextSite() {
     begin();
     String create = "CREATE TABLE scratch (id BIGINT PRIMARY KEY)";
@@ -478,9 +476,29 @@ final class HandOverTest extends SqlStage {
     Stage there = new Stage(2);
     new StageArchive(there, archive.folder()).attach(DATABASE, DATABASE, handOver(), Ttl.KEEP);
     var clients = new TextClient(there.world, there.cluster);
-    keyed(clients, create);
+    assertThat(keyed(clients, create).status()).isEqualTo(409);
     assertThat(clients.decide(DATABASE, "SELECT * FROM scratch").error())
         .contains("does not exist");
+
+    assertThat(keyed(clients, "DROP DATABASE " + DATABASE).error()).isEmpty();
+    assertThat(keyed(clients, "CREATE DATABASE " + DATABASE).error()).isEmpty();
+    assertThat(keyed(clients, create).error()).as("in a new database").isEmpty();
+  }
+
+  @Test
+  void aKeyedColumnStaysDroppedThroughTwoHandOvers() {
+    begin();
+    String add = "ALTER TABLE t ADD m BIGINT";
+    assertThat(keyed(client, add).error()).isEmpty();
+    run("ALTER TABLE t DROP m");
+    StageArchive site = archive;
+    for (int next = 2; next <= 3; next++) {
+      assertThat(site.stage().run(new Operation.HandOver()).failure()).isNull();
+      Stage there = new Stage(next);
+      new StageArchive(there, archive.folder()).attach(DATABASE, DATABASE, site.latest(), Ttl.KEEP);
+      assertThat(keyed(new TextClient(there.world, there.cluster), add).status()).isEqualTo(409);
+      site = StageArchive.start(there, archive.folder());
+    }
   }
 
   private static TextClient.Answer keyed(TextClient through, String statement) {

@@ -6,6 +6,7 @@ import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.Senders;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.SpentKeys;
+import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.procedure.Result;
 import io.tallow.wire.Token;
@@ -27,7 +28,7 @@ record ProcedureKey(Workspace workspace, String database, long databaseId, Strin
   }
 
   String ofSchemaChange() {
-    return database.length() + ":" + database + text;
+    return SpentKeys.textOf(database, text);
   }
 
   String ofCorrection() {
@@ -80,6 +81,14 @@ record ProcedureKey(Workspace workspace, String database, long databaseId, Strin
     workspace.state().spentKeys().requireNotInherited(database, databaseId, ofSchemaChange());
     if (!isVoid()) {
       workspace.state().spentKeys().requireUnused(asSpent());
+    }
+  }
+
+  /** For a change that only adds. It spends no key, but its result may lie at another site. */
+  void requireNotRestored() {
+    Database present = workspace.state().catalog().findDatabase(database);
+    if (present != null) {
+      workspace.state().spentKeys().requireNotInherited(database, present.id(), ofSchemaChange());
     }
   }
 

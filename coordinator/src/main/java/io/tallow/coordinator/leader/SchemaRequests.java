@@ -106,7 +106,9 @@ final class SchemaRequests {
       return submit(change, key.ofSchemaChange(), request.author());
     }
     List<Lock> locks = SchemaChanges.submission(change, workspace.state()).locks();
-    if (!change.onlyAdds()) {
+    if (change.onlyAdds()) {
+      key.requireNotRestored();
+    } else {
       key.requireUnspent();
       tickets.requireInTurn(ticket, locks);
     }

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checkpoint {
   private final ClusterState state;
+  private final Ledger<Task> ledger;
   private final long stamp;
   private final LeaderTime cut;
   private final long wallNanos;
@@ -61,6 +62,7 @@ public final class Checkpoint {
       long expiryTime,
       List<Database> databases) {
     this.state = state;
+    this.ledger = ledger;
     this.cut = cut;
     this.wallNanos = wallNanos;
     this.expiryTime = expiryTime;
@@ -149,7 +151,7 @@ public final class Checkpoint {
 
   /** Only for a state that has stood still since, as an archive's does. */
   RestoredKeys keys() {
-    return RestoredKeys.of(state, databases);
+    return RestoredKeys.of(state, ledger, databases);
   }
 
   /** The same. It is null unless a hand-over had stopped the writes. */

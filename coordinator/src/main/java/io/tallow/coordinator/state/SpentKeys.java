@@ -26,10 +26,13 @@ import org.jspecify.annotations.Nullable;
  * their procedures' results and expire by number, so a repeat is refused however long it was held.
  */
 public final class SpentKeys {
-  static final int MOST_OF_A_DATABASE = 10_000;
+  public static final int MOST_OF_A_DATABASE = 10_000;
   static final int MOST = 100_000;
   private static final String APART = "\0";
   private static final Pattern IDS = Pattern.compile("^(\\d{1,18})" + APART + "(\\d{1,18})$");
+
+  /** Stands for the id of a database in keys that count for all of its clients. */
+  private static final long ANY_CLIENT = 0;
 
   /** Only a hash is kept. Two keys share one too seldom to matter, and that would only refuse. */
   public record Key(String database, long hash) {
@@ -50,6 +53,14 @@ public final class SpentKeys {
    */
   @Since(value = 7, hint = true)
   public record Scoped(String database, long databaseId, List<Long> hashes) {
+    /** Takes the keys of procedures' results, which are not scoped by an id. */
+    public static Scoped ofResults(String database, List<String> texts) {
+      return new Scoped(
+          database,
+          ANY_CLIENT,
+          texts.stream().map(text -> Key.of(database, ANY_CLIENT, text).hash()).toList());
+    }
+
     public List<Key> inheritedBy(long heirId) {
       String name = database + APART + heirId + APART + databaseId;
       return hashes.stream().map(hash -> new Key(name, hash)).toList();
@@ -81,6 +92,16 @@ public final class SpentKeys {
         : byDatabase.entrySet().stream()
             .map(each -> new Image(each.getKey(), List.copyOf(each.getValue())))
             .toList();
+  }
+
+  /** How a schema change's key is spelt here and in the ledger. */
+  public static String textOf(String database, String clientsKey) {
+    return database.length() + ":" + database + clientsKey;
+  }
+
+  /** How many more fit before one has to go. */
+  public int room() {
+    return MOST - count;
   }
 
   public void requireUnused(Key key) {

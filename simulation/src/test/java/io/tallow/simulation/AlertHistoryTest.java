@@ -9,6 +9,7 @@ import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -19,12 +20,14 @@ class AlertHistoryTest extends AlertStage {
   @Test
   void forgedRowsReachNoAlertmanagerAndAreClosed() {
     fire();
-    List<String> farms = new ArrayList<>();
-    manager.watch(alarm -> farms.add(alarm.labels().get("farm") + " " + alarm.labels().size()));
+    List<Map<String, String>> labels = new ArrayList<>();
+    manager.watch(alarm -> labels.add(alarm.labels()));
     run(
         """
         INSERT INTO tallow_alert_history VALUES
           ('hot', '{"database":"north","farm":"a"}', now(), 'firing', now(), '{}'),
+          ('hot', '{"database":"north","farm":"x","tallow_cluster":"another"}', now(), 'firing', now(), '{}'),
+          ('hot', '{"farm":"a","tallow_cluster":"another"}', now(), 'firing', now(), '{}'),
           ('hot', '{"farm":"x","severity":"page"}', now(), 'firing', now(), '{}'),
           ('hot', '{"a b":"c"}', now(), 'pending', now(), '{}'),
           ('hot', 'null', now(), 'firing', now(), '{'), ('hot', '{}', now(), 'firing', NULL, NULL)\
@@ -35,12 +38,23 @@ class AlertHistoryTest extends AlertStage {
       oil("a", 90);
       pass(60);
     }
-    assertThat(farms).containsOnly("a 4");
+    assertThat(labels)
+        .containsOnly(
+            Map.of(
+                "alertname",
+                "hot",
+                "database",
+                "south",
+                "tallow_cluster",
+                "simulated",
+                "farm",
+                "a"));
     assertThat(resolved).isEmpty();
     assertThat(
             rows("SELECT last(state, time) FROM tallow_alert_history WHERE since IS NOT NULL GROUP BY key ORDER BY key")
                 .toString())
-        .isEqualTo("[[resolved], [cleared], [resolved], [firing], [resolved]]");
+        .isEqualTo(
+            "[[resolved], [cleared], [resolved], [resolved], [resolved], [firing], [resolved]]");
   }
 
   @Test

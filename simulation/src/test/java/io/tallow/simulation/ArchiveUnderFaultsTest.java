@@ -26,7 +26,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +44,7 @@ final class ArchiveUnderFaultsTest {
   private static final long FIRST_SEED =
       Simulation.FIRST_SEED_WITH_SQL + Long.getLong("tallow.first", 0);
   private static final int CHECKPOINTS = Integer.getInteger("tallow.checkpoints", 25);
+  private static final int AMID_WRITES = 10;
 
   @TempDir Path folders;
 
@@ -76,16 +79,18 @@ final class ArchiveUnderFaultsTest {
             new AdminRequest.StartOperation(
                 new Operation.StartArchive(folder, Duration.ofDays(1).toMillis()), "archive"));
     run.world.runUntil(() -> !checkpoints.isEmpty(), Stage.LIMIT);
-    if (fault != null) {
-      // Amid faults, a run may end no round at all while the clients write.
-      awaitRound(run, checkpoints);
-    }
     run.disturb();
     run.world.runFor(Simulation.FAULTY_TIME);
     // A blackout leaves a gap, so some runs need longer for enough checkpoints amid faults.
     run.world.runUntil(() -> checkpoints.size() > 100, Duration.ofMinutes(1));
     // The power cut at the end takes the checkpoints that are not archived by then.
     run.calm();
+    // Only a checkpoint amid these writes shows a wrong cut, and the faults may have left none.
+    Predicate<Point> isAmidWrites = each -> counting.wasBusyAt(each.cut().nanos());
+    for (int round = 0; checkpoints.stream().filter(isAmidWrites).count() < AMID_WRITES; round++) {
+      RestoredTenant.require(round < AMID_WRITES, "writes have stalled");
+      awaitRound(run, checkpoints);
+    }
     counting.stop();
     awaitRound(run, checkpoints);
     run.finish();
@@ -98,13 +103,14 @@ final class ArchiveUnderFaultsTest {
     }
     var client = new TextClient(site.world, site.cluster);
     client.decide(Stage.DATABASE, "DROP DATABASE " + Stage.DATABASE);
-    List<Point> chosen = new ArrayList<>(checkpoints);
-    Collections.shuffle(chosen, new Random(seed));
-    // A planted fault shows only at some checkpoints, so it must not depend on the draw.
-    chosen =
-        CHECKPOINTS == 0 || fault != null
-            ? chosen
-            : chosen.subList(0, Math.min(CHECKPOINTS, chosen.size()));
+    List<Point> drawn = new ArrayList<>(checkpoints);
+    Collections.shuffle(drawn, new Random(seed));
+    List<Point> chosen =
+        Stream.concat(
+                drawn.stream().limit(CHECKPOINTS == 0 ? drawn.size() : CHECKPOINTS),
+                drawn.stream().filter(isAmidWrites).limit(AMID_WRITES))
+            .distinct()
+            .toList();
     for (Point each : chosen) {
       List<String> names = databasesAt(site, folder, each);
       Failure failure =

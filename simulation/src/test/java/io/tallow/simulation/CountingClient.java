@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * Writes the numbers from 1 on in turn, each through any gateway and to any of a table's regions. A
- * checkpoint must hold those that were acknowledged before its cut, and at most one more (S26).
+ * checkpoint must hold those that were acknowledged before its cut, and none that was first sent
+ * after it (S26).
  */
 final class CountingClient {
   private static final String DATABASE = "counting";
@@ -15,6 +16,7 @@ final class CountingClient {
   private final World world;
   private final TextClient client;
   private final List<Long> acknowledgedAt = new ArrayList<>();
+  private final List<Long> sentAt = new ArrayList<>();
   private boolean isStopped;
 
   CountingClient(World world, SimulatedCluster cluster) {
@@ -31,11 +33,20 @@ final class CountingClient {
     isStopped = true;
   }
 
+  /** Whether several numbers were acknowledged just after that time. */
+  boolean wasBusyAt(long nanos) {
+    long end = nanos + Duration.ofMillis(100).toNanos();
+    return acknowledgedAt.stream().filter(time -> time >= nanos && time < end).count() > 2;
+  }
+
   private void writeNext() {
     if (isStopped) {
       return;
     }
     int n = acknowledgedAt.size() + 1;
+    if (sentAt.size() < n) {
+      sentAt.add(world.nanoTime());
+    }
     var _ =
         client
             .write(DATABASE, "counted,k=k%d n=%di %d".formatted(n % 16, n, n))
@@ -49,13 +60,14 @@ final class CountingClient {
 
   void compare(TextClient copy, long cutNanos, String source) {
     long least = acknowledgedAt.stream().takeWhile(time -> time < cutNanos).count();
+    long most = sentAt.stream().takeWhile(time -> time <= cutNanos).count();
     List<Object> found =
         copy.decide(DATABASE, "SELECT count(*), coalesce(max(n), 0) FROM counted")
             .rows()
             .rows()
             .getFirst();
     RestoredTenant.require(
-        found.equals(List.of(least, least)) || found.equals(List.of(least + 1, least + 1)),
+        found.equals(List.of(least, least)) || found.equals(List.of(most, most)),
         "%s has the count and the maximum %s, after %d numbers".formatted(source, found, least));
   }
 }

@@ -460,6 +460,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A twice-restored table refused writes](twice-restored-table-refused-writes.md) (`WholeBackupTest`)
 - [A host without the mount split the archive](a-bare-mount-point-split-the-archive.md) (`ArchiveMishapsTest`, `ArchiveOnBadStoresTest`)
 - [A cancellation made two sites serve, and `forget` stopped a live archive](a-cancellation-made-two-sites-serve.md) (`HandOverTest`, `ArchiveTest`)
+- [A blackout failed a block that held its tables](a-blackout-failed-a-held-block.md) (`BlockCommitTest`)
 - [A failed cancellation still counted](a-failed-cancellation-still-counted.md) (`HandOverTest`)
 - [Large commits made a chain that no heap held](a-chain-larger-than-a-heap.md) (`ArchiveMishapsTest`, `EarlierArchiveTest`)
 - [A keyed statement ran again at the next site](a-keyed-statement-ran-again-at-the-next-site.md) (`HandOverTest`, `InheritedKeysTest`)

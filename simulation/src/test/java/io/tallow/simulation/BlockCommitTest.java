@@ -220,6 +220,21 @@ final class BlockCommitTest {
   }
 
   @Test
+  void aBlackoutThatOutlastsItsHoldDoesNotFailABlock() {
+    String block = "ALTER TABLE assets ADD m BIGINT; INSERT INTO assets VALUES ('a', 1, 1)";
+    List<Machine> struck = new ArrayList<>();
+    stage.atCommit(
+        () -> stage.isAt("block", "check_writes"),
+        () -> {
+          struck.addAll(stage.cluster.machines());
+          struck.forEach(each -> stage.killForAWhile(each, Duration.ofSeconds(30)));
+        });
+    assertThat(client.decide(DATABASE, block).error()).isEmpty();
+    assertThat(struck).isNotEmpty();
+    assertThat(run("SELECT m FROM assets")).hasToString("[[1]]");
+  }
+
+  @Test
   void aSuspendedBlockHoldsNoTableAndThenComparesItsRowsAgain() {
     run("INSERT INTO assets VALUES ('a', 1)");
     stage.atCommit(

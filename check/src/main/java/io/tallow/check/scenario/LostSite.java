@@ -78,7 +78,6 @@ final class LostSite extends Scenario {
     run.say(lostHost.end().describe());
     run.awaitHealth();
     long archived = watch.look();
-    run.workload().expectLongOutage();
     Active lostSite = run.faults().begin(FaultKind.KILL, testbed.nodes());
     long lost = RunClock.now();
 

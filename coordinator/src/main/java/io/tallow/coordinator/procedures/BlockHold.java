@@ -78,6 +78,10 @@ record BlockHold(Context context, Job job) {
 
   /** Yields {@code commit} once the owners hold the tables, and every check has passed. */
   Outcome<Task, Change> check(long heldSince, Supplier<Outcome<Task, Change>> commit) {
+    if (hasPassed(LONGEST_HOLD, heldSince) && !context.hasLedFor(LONGEST_HOLD)) {
+      // The time may have gone on an outage, in which nobody asked the regions.
+      return release();
+    }
     requireInTime(heldSince);
     List<Region> regions = regionsOf(tables());
     if (regions.stream().anyMatch(context.state()::isFailingOver)) {

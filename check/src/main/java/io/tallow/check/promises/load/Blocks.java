@@ -3,7 +3,6 @@ package io.tallow.check.promises.load;
 import io.tallow.check.promises.history.Call;
 import io.tallow.check.promises.history.Promise;
 import io.tallow.check.promises.history.Recorder;
-import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.Gateways.Exchange;
 import io.tallow.client.Rows;
 import java.io.IOException;
@@ -28,7 +27,6 @@ final class Blocks {
   private final AtomicLong known = new AtomicLong();
 
   private long committed;
-  private volatile boolean mayOutlastItsHold;
 
   Blocks(Gateways gateways, Recorder recorder, String database) {
     this.gateways = gateways;
@@ -43,10 +41,6 @@ final class Blocks {
     }
     gateways.execute(database, "INSERT INTO live VALUES ('parity', 0)");
     gateways.execute(database, "INSERT INTO spare VALUES ('parity', 1)");
-  }
-
-  void expectLongOutage() {
-    mayOutlastItsHold = true;
   }
 
   /** Calls must not overlap. A block that is refused is sent again by the next one. */
@@ -71,18 +65,13 @@ final class Blocks {
   }
 
   /**
-   * {@link Upkeep} cancels procedures, a long fault can cost staged rows or outlast a hold, and an
-   * old cluster has no blocks.
+   * {@link Upkeep} cancels procedures, a long fault can cost staged rows, and an old cluster has no
+   * blocks.
    */
-  private boolean isExcused(Call call) {
-    boolean outlastedItsHold =
-        mayOutlastItsHold
-            && call.end() - call.start() > 20 * RunClock.SECOND
-            && call.error().contains("within 20 s");
+  private static boolean isExcused(Call call) {
     return !call.undecided()
-        && (outlastedItsHold
-            || Stream.of("cancel", "discarded", "one statement", "cluster version")
-                .anyMatch(call.error()::contains));
+        && Stream.of("cancel", "discarded", "one statement", "cluster version")
+            .anyMatch(call.error()::contains);
   }
 
   void read(int gateway) throws IOException {

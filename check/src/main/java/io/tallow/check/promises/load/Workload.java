@@ -82,11 +82,6 @@ public final class Workload {
     pacer.repeatOneAtATime(REPEATED_INSERTS, (_, _) -> repeated.nextRound());
   }
 
-  /** From now on, a block that waited for longer than its hold may be rolled back. */
-  public void expectLongOutage() {
-    blocks.expectLongOutage();
-  }
-
   /** Adds DELETEs, UPDATEs and a materialized view. */
   public void deleteAndUpdate() throws IOException {
     corrected.createTable();

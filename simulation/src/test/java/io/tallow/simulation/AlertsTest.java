@@ -567,6 +567,7 @@ class AlertsTest extends AlertStage {
     second.run("DROP DATABASE south");
     second.stage.world.runFor(Duration.ofMinutes(1));
     new StageArchive(second.stage, folder).attach(DATABASE, DATABASE, archive.latest(), Ttl.KEEP);
+    second.client.skipKeysOf(client);
     second.run("DELETE FROM t WHERE farm = 'b'");
     second.stage.world.runFor(Duration.ofSeconds(15));
     if (firstLives) {

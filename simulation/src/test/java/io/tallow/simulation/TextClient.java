@@ -240,6 +240,11 @@ final class TextClient {
     return untilDecided(() -> sql(database, statement, key, () -> completedFuture(null)));
   }
 
+  /** For a site that has inherited the other client's keys. */
+  void skipKeysOf(TextClient other) {
+    keys += other.keys;
+  }
+
   Answer untilDecided(Supplier<CompletableFuture<Answer>> attempt) {
     long limit = world.nanoTime() + Duration.ofMinutes(2).toNanos();
     while (true) {

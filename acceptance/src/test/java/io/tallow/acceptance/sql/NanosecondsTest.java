@@ -18,7 +18,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -406,13 +405,50 @@ class NanosecondsTest {
         .containsExactly(4L, 4L);
   }
 
-  @Test
-  @ExpectedToFail("a query whose rows are stored groups exactly, but joins by the microsecond")
-  void aStoredJoinToGroupsRepeatsNoRow() throws SQLException {
+  /** Two series share a microsecond, and a driver has copied their time. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT v, total FROM t JOIN (TOTALS) g USING (time) @ 1:1 2:6 3:3 4:6
+          SELECT v, total, g.time FROM (TOTALS) g, t WHERE t.time = g.time @ 1:1 2:6 3:3 4:6
+          SELECT v, total FROM t LEFT JOIN (TOTALS) g ON g.time = t.time AND v < total @ 1: 2:6 3: 4:6
+          SELECT v, total FROM t FULL JOIN (TOTALS) g USING (time) @ 1:1 2:6 3:3 4:6
+          SELECT v, (SELECT total FROM (TOTALS) g WHERE g.time = t.time) AS total FROM t @ 1:1 2:6 3:3 4:6
+          SELECT v, total FROM t, LATERAL (SELECT total FROM (TOTALS) g WHERE g.time = t.time) l @ 1:1 2:6 3:3 4:6
+          WITH g AS (TOTALS) SELECT v, g.total + h.total AS total FROM t JOIN g USING (time) JOIN g h USING (time) @ 1:2 2:12 3:6 4:12
+          SELECT v, total FROM t JOIN (WITH g AS (TOTALS) SELECT * FROM g WHERE total > 3 UNION ALL SELECT * FROM g WHERE total < 2) u USING (time) @ 1:1 2:6 4:6
+          SELECT v, 0 AS total FROM t JOIN (SELECT DISTINCT time FROM t) g USING (time) @ 1:0 2:0 3:0 4:0
+          SELECT v, total FROM t JOIN (SELECT DISTINCT ON (time) time, v AS total FROM t ORDER BY time, v DESC) g USING (time) @ 1:1 2:4 3:3 4:4
+          SELECT v, total FROM t JOIN (SELECT time, v % 2 AS odd, sum(v) AS total FROM t GROUP BY 1, 2) g ON g.time = t.time AND odd = v % 2 @ 1:1 2:6 3:3 4:6
+          SELECT v, total FROM t JOIN (SELECT 'all' AS k, time, sum(v) AS total FROM t GROUP BY 1, 2) g USING (time) @ 1:1 2:6 3:3 4:6
+          SELECT v, total FROM t JOIN (SELECT k > '' AS named, time, sum(v) AS total FROM t GROUP BY 1, 2) g ON g.time = t.time AND named = true @ 1:1 2:6 3:3 4:6
+          SELECT v, total FROM t JOIN (SELECT time AT TIME ZONE 'Asia/Tokyo' AS shown, sum(v) AS total FROM t GROUP BY 1) g ON shown = time AT TIME ZONE 'Asia/Tokyo' @ 1:1 2:6 3:3 4:6
+          SELECT v, total FROM copied JOIN (TOTALS) g USING (time) @ 9:6
+          SELECT v, total FROM t JOIN (SELECT time, max(v % 2) AS total FROM t GROUP BY time) g ON g.time = t.time AND total = v % 2 @ 1:1 2:0 3:1 4:0
+          SELECT v, v AS total FROM t JOIN (SELECT time, min(v) AS v FROM t GROUP BY time) g USING (time, v) @ 1:1 2:2 3:3 4:4
+          SELECT v, total FROM (TOTALS) g LEFT JOIN copied USING (time) @ 9:2 9:4 :1 :3
+          SELECT v, total FROM (TOTALS) g JOIN t ON v = total @ 1:1 2:2 3:3 4:4
+          """)
+  void aStoredJoinToGroupsRepeatsNoRow(String query, String expected) throws SQLException {
     run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123456689Z', 'b', 4)");
+    run("CREATE TABLE copied AS SELECT " + READ + "::timestamptz AS time, 9 AS v");
     run(
-        "CREATE TABLE shares AS SELECT v, total FROM t JOIN (SELECT time, sum(v) AS total FROM t GROUP BY time) g USING (time)");
-    assertThat(column("SELECT count(*) FROM shares")).containsExactly(4L);
+        "CREATE TABLE shares AS "
+            + query.replace("TOTALS", "SELECT time, sum(v) AS total FROM t GROUP BY time"));
+    assertThat(column("SELECT concat(v, ':', total) FROM shares"))
+        .containsExactlyInAnyOrder((Object[]) expected.split(" "));
+  }
+
+  @Test
+  void aStoredJoinMergesNoEventsOfASeries() throws SQLException {
+    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123456689Z', 'a', 4)");
+    run("CREATE TABLE copied AS SELECT " + READ + "::timestamptz AS time, 'a' AS k");
+    run(
+        "CREATE TABLE merged AS SELECT v FROM (SELECT k, time, max(v) AS v FROM (SELECT * FROM t UNION ALL SELECT * FROM t) u GROUP BY 1, 2) g JOIN copied USING (k, time)");
+    assertThat(column("SELECT v FROM merged ORDER BY v")).containsExactly(2L, 4L);
   }
 
   @Test

@@ -27,8 +27,9 @@ public record InsertSelect(Relation rows, Targets targets, List<TableSchema> rea
         && insert.query().equals(Query.of(listed))) {
       return ofValues(context, tables, ids, insert.into(), listed.rows());
     }
-    ids.keepKeysExact();
-    Relation given = QueryBinder.bind(context, tables, ids, insert.query());
+    Relation exact =
+        ids.withExactKeys(() -> QueryBinder.bind(context, tables, ids, insert.query()));
+    Relation given = exact.over(JoinedKeys.apply(new MicrosecondRule(context, ids), exact.node()));
     List<TableSchema> read = tables.named();
     TableSchema table = tables.stored(insert.into().table(), Backend.Access.WRITE);
     Targets targets =

@@ -99,7 +99,7 @@ record MicrosecondKeys(MicrosecondRule rule, Node rows) {
   }
 
   /** A tag that was declared with another type than text is shown through a cast. */
-  private static Expression uncast(Expression key) {
+  static Expression uncast(Expression key) {
     return key instanceof Expression.Call call && call.operation() == Operation.CAST
         ? uncast(call.argument(0))
         : key;

@@ -9,7 +9,9 @@ import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Hands out the ids of one statement's columns. */
 public final class ColumnIds {
@@ -40,6 +42,18 @@ public final class ColumnIds {
 
   public List<Column> like(List<? extends Expression> values) {
     return values.stream().map(value -> next(value.type())).toList();
+  }
+
+  /** The column that has a value among these. It is added if there is none. */
+  public <T> Column columnFor(T value, ValueType type, Map<Column, T> columns) {
+    for (var each : columns.entrySet()) {
+      if (each.getValue().equals(value)) {
+        return each.getKey();
+      }
+    }
+    Column added = next(type);
+    columns.put(added, value);
+    return added;
   }
 
   /** A number for a {@link Node.Let}. */
@@ -115,9 +129,12 @@ public final class ColumnIds {
     joinsMicroseconds |= !againstConstant;
   }
 
-  /** For a query whose rows are stored, since groups by the microsecond would merge events. */
-  public void keepKeysExact() {
+  /** Binds a query whose rows are stored, since groups by the microsecond would merge events. */
+  public <T> T withExactKeys(Supplier<T> binding) {
     keepsKeysExact = true;
+    T bound = binding.get();
+    keepsKeysExact = false;
+    return bound;
   }
 
   public boolean keepsKeysExact() {

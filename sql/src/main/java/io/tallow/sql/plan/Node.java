@@ -267,7 +267,19 @@ public sealed interface Node {
       implements Node {}
 
   /** The rows of all branches, each of which has one output for each column. */
-  record Union(List<Column> columns, List<Projection> branches) implements Node {}
+  record Union(List<Column> columns, List<Projection> branches) implements Node {
+    /** Takes each column with its value in each of the inputs. */
+    public static Union of(List<Node> inputs, Map<Column, List<Expression>> columns) {
+      List<Projection> branches = new ArrayList<>();
+      for (Node input : inputs) {
+        int branch = branches.size();
+        branches.add(
+            new Projection(
+                input, columns.values().stream().map(values -> values.get(branch)).toList()));
+      }
+      return new Union(List.copyOf(columns.keySet()), branches);
+    }
+  }
 
   /** Repeats each input row for each value of a series, and counts those from 1. */
   record Expand(Node input, Series series, Column value, Column ordinal) implements Node {}

@@ -179,6 +179,11 @@ public final class Nodes {
     };
   }
 
+  /** Whether a column is in the result of any step of a tree. */
+  public static boolean isMadeIn(Node tree, Column column) {
+    return any(tree, step -> provides(step, column));
+  }
+
   /** A test for the columns in a step's result. */
   public static Predicate<Column> of(Node node) {
     return column -> provides(node, column);
@@ -190,6 +195,36 @@ public final class Nodes {
    */
   public static void forEachSource(Node tree, BiConsumer<Column, Expression> action) {
     forEachSource(tree, new HashMap<>(), action);
+  }
+
+  /**
+   * What a step's column is made of, each as one value over the rows that it is computed from. A
+   * union has one for each branch, an aggregate has its first input, and a stored column has none.
+   */
+  public static List<Projection> definitionsOf(Node node, Column column) {
+    if (node instanceof Node.Union(var columns, var branches)) {
+      int position = columns.indexOf(column);
+      return branches.stream()
+          .filter(_ -> position >= 0)
+          .map(each -> new Projection(each.input(), List.of(each.outputs().get(position))))
+          .toList();
+    }
+    List<Projection> found = new ArrayList<>();
+    forEachOwnSource(
+        node,
+        Map.of(),
+        (each, value) -> {
+          if (each.equals(column)) {
+            found.add(new Projection(inputs(node).getFirst(), List.of(value)));
+          }
+        });
+    return found.isEmpty() && !(node instanceof Node.Grouped)
+        ? inputs(node).reversed().stream()
+            .filter(input -> provides(input, column))
+            .findFirst()
+            .map(input -> definitionsOf(input, column))
+            .orElse(List.of())
+        : found;
   }
 
   /** Some columns, and all from which a tree computes them. */
@@ -211,6 +246,11 @@ public final class Nodes {
       shared.put(let.slot(), let.definition());
     }
     inputs(node).forEach(input -> forEachSource(input, shared, action));
+    forEachOwnSource(node, shared, action);
+  }
+
+  private static void forEachOwnSource(
+      Node node, Map<Integer, Projection> shared, BiConsumer<Column, Expression> action) {
     BiConsumer<Column, List<Expression>> ofFirst =
         (column, inputs) -> inputs.stream().limit(1).forEach(each -> action.accept(column, each));
     switch (node) {

@@ -3,8 +3,10 @@ package io.tallow.acceptance.sql;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.model.expression.Timestamps;
 import java.sql.SQLException;
@@ -59,13 +61,34 @@ class MicrosecondModelTest extends InDatabase {
     }
   }
 
-  /** A query with the columns id, k and time. */
-  private record Source(String sql, List<Row> rows) {
-    boolean hasStoredNanoseconds() {
-      return !sql.contains("VALUES")
-          && !sql.contains("::text AS k")
-          && !sql.contains("interval")
-          && rows.stream().anyMatch(row -> row.time != null && row.time != cut(row.time));
+  /**
+   * A query with the columns id, k and time.
+   *
+   * @param finer the ids of the rows that it reads from a table, and whose stored time has
+   *     nanoseconds. A filter above a group, a union or a window does not count.
+   */
+  private record Source(String sql, List<Row> rows, Set<Long> finer) {
+    Source(String sql, List<Row> rows) {
+      this(sql, rows, Set.of());
+    }
+
+    static Source stored(String sql, List<Row> rows) {
+      return new Source(
+          sql,
+          rows,
+          rows.stream()
+              .filter(row -> row.time != null && row.time != cut(row.time))
+              .map(Row::id)
+              .collect(toSet()));
+    }
+
+    Set<Long> finerAmong(List<Row> some) {
+      return some.stream().map(Row::id).filter(finer::contains).collect(toSet());
+    }
+
+    /** Whether only a filter that the planner may or may not move keeps all nanoseconds out. */
+    boolean hidesItsNanoseconds() {
+      return !finer.isEmpty() && finerAmong(rows).isEmpty();
     }
   }
 
@@ -143,18 +166,18 @@ class MicrosecondModelTest extends InDatabase {
     for (int i = 0; i < statements; i++) {
       run("DELETE FROM t WHERE id >= 0");
       run("INSERT INTO t SELECT * FROM a");
-      Source other = source();
+      Source other =
+          Stream.generate(this::source)
+              .filter(each -> !each.hidesItsNanoseconds())
+              .findFirst()
+              .orElseThrow();
       Condition test = condition(other);
       String sql = "DELETE FROM t x WHERE " + test.sql;
-      List<Row> inexact =
-          all.stream()
-              .filter(row -> test.holds.test(row, false) && !test.holds.test(row, true))
-              .toList();
-      boolean joinsTables = test.sql.matches(".* FROM [ab]\\b.*");
       boolean takesAnotherEvent =
-          joinsTables
-              && other.hasStoredNanoseconds()
-              && inexact.stream().anyMatch(row -> row.known() != cut(row.known()));
+          test.sql.contains(other.sql)
+              && !other.finer.isEmpty()
+              && all.stream()
+                  .anyMatch(row -> test.holds.test(row, false) && !test.holds.test(row, true));
       boolean isAmbiguous =
           all.stream()
               .filter(row -> test.holds.test(row, false))
@@ -163,20 +186,16 @@ class MicrosecondModelTest extends InDatabase {
               .stream()
               .anyMatch(rows ->
                   rows.size() > 1 && !rows.stream().allMatch(row -> test.holds.test(row, true)));
-      Throwable refusal = catchThrowable(() -> run(sql));
-      // Whether the other times of a join have nanoseconds depends on how far its filters reach.
-      if (isAmbiguous
-          || takesAnotherEvent
-          || (refusal != null && joinsTables && !inexact.isEmpty())) {
-        assertThat(refusal).as(sql).hasMessageContaining("names several rows");
+      boolean isRefused = isAmbiguous || takesAnotherEvent;
+      if (isRefused) {
+        assertThatThrownBy(() -> run(sql), "%s", sql).hasMessageContaining("names several rows");
         refused++;
       } else {
-        assertThat(refusal).as(sql).isNull();
+        assertThatCode(() -> run(sql)).as(sql).doesNotThrowAnyException();
       }
       assertThat(rowsOf("SELECT id FROM t"))
           .as(sql)
-          .isEqualTo(
-              ids(all, row -> refusal != null || !test.holds.test(row, false)).sorted().toList());
+          .isEqualTo(ids(all, row -> isRefused || !test.holds.test(row, false)).sorted().toList());
     }
     assertThat(refused).isBetween(1, statements - 1);
   }
@@ -407,16 +426,18 @@ class MicrosecondModelTest extends InDatabase {
   private Source source() {
     String table = pick(List.of("a", "b"));
     List<Row> rows = tables.get(table);
+    Source plain = Source.stored("SELECT id, k, time FROM " + table, rows);
     Source source =
         switch (random.nextInt(8)) {
           case 0 ->
-              new Source(
+              Source.stored(
                   "SELECT id, k, at AS time FROM " + table,
                   rows.stream().map(row -> row.at(fields.get(row.id))).toList());
           case 1 ->
               new Source(
                   "SELECT id, k, time + interval '0.5 microseconds' AS time FROM " + table,
-                  rows.stream().map(row -> row.at(row.known() + 500)).toList());
+                  rows.stream().map(row -> row.at(row.known() + 500)).toList(),
+                  plain.finer);
           case 2 -> {
             List<Row> sent =
                 rows.stream().limit(random.nextInt(1, 5)).map(row -> row.at(someTime())).toList();
@@ -436,22 +457,27 @@ class MicrosecondModelTest extends InDatabase {
                     .formatted(row.id, row.k, literal(row.time)),
                 List.of(row));
           }
-          default -> new Source("SELECT id, k, time FROM " + table, rows);
+          default -> plain;
         };
-    while (random.nextBoolean()) {
+    for (boolean isWrapped = false; random.nextBoolean(); ) {
       Condition test = bound("time", pick(List.of("<", "<=", ">", ">=")));
-      source =
-          random.nextInt(3) > 0
-              ? new Source(
-                  "SELECT * FROM (%s) s WHERE %s".formatted(source.sql, test.sql),
-                  source.rows.stream().filter(row -> test.holds.test(row, false)).toList())
-              : new Source(
-                  pick(List.of(
-                          "SELECT DISTINCT * FROM (%s) s",
-                          "WITH w AS (%s) SELECT * FROM w WHERE k = 'p' UNION ALL SELECT * FROM w WHERE k = 'q'",
-                          "SELECT id, k, max(time) OVER (PARTITION BY id) AS time FROM (%s) s"))
-                      .formatted(source.sql),
-                  source.rows);
+      if (random.nextInt(3) > 0) {
+        List<Row> kept = source.rows.stream().filter(row -> test.holds.test(row, false)).toList();
+        source =
+            new Source(
+                "SELECT * FROM (%s) s WHERE %s".formatted(source.sql, test.sql),
+                kept,
+                isWrapped ? source.finer : source.finerAmong(kept));
+      } else {
+        isWrapped = true;
+        String wrapper =
+            pick(
+                List.of(
+                    "SELECT DISTINCT * FROM (%s) s",
+                    "WITH w AS (%s) SELECT * FROM w WHERE k = 'p' UNION ALL SELECT * FROM w WHERE k = 'q'",
+                    "SELECT id, k, max(time) OVER (PARTITION BY id) AS time FROM (%s) s"));
+        source = new Source(wrapper.formatted(source.sql), source.rows, source.finer);
+      }
     }
     return source;
   }

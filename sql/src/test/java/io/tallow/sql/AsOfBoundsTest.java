@@ -2,12 +2,14 @@ package io.tallow.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which inequality of an as-of join decides, where one of its times is a constant. */
 class AsOfBoundsTest {
@@ -50,6 +52,17 @@ class AsOfBoundsTest {
           (SELECT min(time) AS b FROM fleet) f ASOF JOIN fleet p ON p.time <= now() AND p.time > b @ 2
           (SELECT time_bucket('1 min', time) AS b FROM fleet WHERE power = 1 GROUP BY 1) f ASOF JOIN fleet p ON p.time <= now() AND p.time > b @ 2
           (SELECT time AS b FROM fleet WHERE power = 1 UNION ALL SELECT time FROM fleet WHERE power = 9) f ASOF JOIN fleet p ON p.time <= now() AND p.time > b @ 2
+          FARMS ASOF JOIN fleet p ON p.time BETWEEN since AND now() @ 3
+          FARMS ASOF JOIN fleet p ON p.farm = v.farm AND p.time BETWEEN since AND (SELECT now()) @ 3
+          FARMS ASOF JOIN fleet p ON p.time <= now() AND power <= length(v.farm) AND p.time >= since @ 3
+          (SELECT min(time) AS b FROM fleet) f ASOF JOIN fleet p ON p.time BETWEEN b AND now() @ 1
+          FARMS ASOF JOIN fleet p ON power > 0 AND p.time <= (SELECT now()) @ 3
+          FARMS ASOF JOIN fleet p ON power <= (SELECT 2.5) @ 2
+          FARMS ASOF JOIN fleet p ON p.time <= (SELECT now()) AND power <= length(v.farm) AND p.time >= since @ 3
+          FARMS ASOF JOIN fleet p ON p.time <= (SELECT checked) @ 3
+          FARMS ASOF JOIN fleet p ON power > (SELECT 1 WHERE v.farm > 'a') AND p.time <= checked @ 2
+          (SELECT now() AS at) f ASOF JOIN fleet p ON power > (SELECT 0) AND p.time <= at @ 3
+          (SELECT 1 AS kw UNION ALL SELECT 9) f ASOF JOIN fleet p ON power > kw AND p.time < (SELECT now()) @ 2
           """)
   void theNearestRowIsFound(String from, String power) {
     assertThat(client.run("SELECT power FROM " + from.replace("FARMS", FARMS)))
@@ -67,18 +80,77 @@ class AsOfBoundsTest {
   }
 
   @Test
-  @ExpectedToFail("A subquery that reads neither side counts as a value of the left row")
   void aComparisonWithAConstantSubqueryOnlyFilters() {
     theNearestRowIsFound(
         "FARMS ASOF JOIN fleet p ON power > (SELECT 0) AND p.time <= checked", "3");
   }
 
   @Test
-  @ExpectedToFail("A bound on another column keeps the constant from ending the range")
   void aFilterThatEveryRowPassesChangesNothing() {
     theNearestRowIsFound(
         "FARMS ASOF JOIN fleet p ON p.time <= now() AND p.time >= since AND power <= length(v.farm)",
         "3");
+  }
+
+  /** Each filter stands in each place of each join, with each spelling of its constant. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          FARMS @ VALUE
+          FARMS @ (SELECT VALUE)
+          FARMS @ (SELECT max(VALUE) FROM fleet)
+          FARMS @ CASE WHEN EXISTS (SELECT FROM fleet) THEN VALUE END
+          FARMS @ outside
+          FARMS CROSS JOIN (SELECT VALUE AS c) t @ c
+          FARMS CROSS JOIN (SELECT VALUE AS c) t @ (SELECT c)
+          (SELECT *, (SELECT max(VALUE) FROM fleet) AS c FROM FARMS) v @ c
+          (SELECT DISTINCT *, VALUE AS c FROM FARMS) v @ c
+          (SELECT *, VALUE AS c FROM FARMS UNION ALL SELECT *, VALUE FROM FARMS WHERE farm = 'b') v @ c
+          FARMS LEFT JOIN (SELECT VALUE AS c) t ON true @ c
+          FARMS CROSS JOIN (SELECT max(VALUE) AS c FROM fleet) t @ c
+          """)
+  void aFilterByAValueThatDependsOnNoRowChangesNothing(String left, String spelling) {
+    Map<String, String> joins =
+        Map.of(
+            "p.time <= checked", "3",
+            "p.time > checked", "4",
+            "p.time <= now() AND p.time >= since", "3",
+            "p.time >= since AND p.time < checked", "1",
+            "power <= length(v.farm) / 2", "2");
+    Map<String, String> filters =
+        Map.of(
+            "power > #", "0",
+            "# > power", "9",
+            "p.time >= #", "now() - INTERVAL '9 days'");
+    joins.forEach((join, power) ->
+        filters.forEach((filter, value) -> {
+          List<String> parts = List.of(join.split(" AND "));
+          for (int place = 0; place <= parts.size(); place++) {
+            List<String> on = new ArrayList<>(parts);
+            on.add(place, filter.replace("#", spelling));
+            String query =
+                "SELECT (SELECT power FROM %s ASOF JOIN fleet p ON %s) FROM unnest(ARRAY[VALUE]) o (outside)"
+                    .formatted(left, String.join(" AND ", on))
+                    .replace("FARMS", FARMS)
+                    .replaceAll("VALUE\\b", value);
+            assertThat(client.run(query)).as(query).containsExactly(power);
+          }
+        }));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "power > (SELECT 0) AND p.time <= now()",
+        "power > (SELECT 0) AND p.time <= (SELECT now())",
+        "p.time <= (SELECT now()) AND power <= length(v.farm)"
+      })
+  void aJoinIsRefusedIfEitherInequalityCouldBeTheFilter(String on) {
+    assertThat(client.failure("SELECT power FROM %s ASOF JOIN fleet p ON %s".formatted(FARMS, on)))
+        .hasMessageContaining("which constant");
   }
 
   @Test

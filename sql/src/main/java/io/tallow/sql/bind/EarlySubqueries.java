@@ -93,10 +93,7 @@ final class EarlySubqueries {
     }
     Node.Join join = bound.with(Node.Side.LEFT, without(bound.left(), isWanted));
     join = join.as(join.kind(), join.mark(), join.test() == null ? null : known(join.test()));
-    Column result =
-        join.mark() != null
-            ? join.mark()
-            : ((Node.Compute) join.right()).values().keySet().iterator().next();
+    Column result = Subqueries.resultOf(join);
     boolean runsAlone = !bound.isDependent() && runsAlone(join.right());
     Expression value = runsAlone && isWanted.test(result) ? valueOf(join, result) : null;
     if (value == null) {

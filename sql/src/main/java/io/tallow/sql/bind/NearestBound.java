@@ -2,302 +2,222 @@ package io.tallow.sql.bind;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
-import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
-import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.syntax.Errors;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the inequality of an as-of join that says what is nearest. Others only limit the search.
+ * Chooses the inequality of an as-of join that says what is nearest.
+ *
+ * <p>A <em>bound</em> compares the right row with a value, and ranks by the {@link Origin} on which
+ * that value depends, however it is spelled. The first bound of the highest rank decides. All other
+ * conditions only filter, unless they close a range with such a bound.
  */
-record NearestBound(Relation left, Relation right) {
-  /** It starts no bucket, so that rounding down shows as an offset. */
-  private static final String SOME_TIME = "2001-02-03 04:05:06.789012345";
-
-  private static final Set<Operation> CONVERSIONS =
-      Set.of(Operation.CAST, Operation.TO_LOCAL, Operation.FROM_LOCAL);
+final class NearestBound {
+  /** From the highest rank down. */
+  private enum Origin {
+    /** The left row. Its time counts even if all rows have the same. */
+    ROW,
+    /** A column of the left side that depends on no row. */
+    LEFT_CONSTANT,
+    /** Neither side: a subquery of ON, or a column of an outer query. */
+    ELSEWHERE,
+    /** Nothing. Such a bound never decides by itself. */
+    LITERAL
+  }
 
   /**
-   * Returns it with the right row on its left. A constant of the left side counts as if ON spelled
-   * it out, unless it is the left row's time, or no inequality would be left to decide.
+   * An inequality with the right row on its left.
+   *
+   * @param position its place among the conditions
    */
-  Comparison in(
-      List<Expression> conditions, Map<Column, Expression> constants, Predicate<Column> isRight) {
-    Map<Column, Expression> filters = new HashMap<>(constants);
-    filters.keySet().removeIf(this::isRowsTime);
-    List<Expression> spelled =
-        Expressions.map(conditions, each -> Expressions.replace(each, filters));
-    if (!limitedBy(spelled, isRight).isEmpty()) {
-      return chosen(spelled, isRight);
+  private record Bound(Comparison test, Origin origin, int position) {
+    Set<Column> limited() {
+      return NearerEnd.limited(test);
     }
-    if (limitedBy(conditions, isRight).size() > 1) {
-      throw Errors.syntax(
-          "ASOF JOIN cannot tell which constant to be near to; use LATERAL with ORDER BY and LIMIT 1");
+
+    boolean isOfTime() {
+      return test.left().type().isTimestamp() || test.left().type() == ValueType.DATE;
     }
-    return chosen(conditions, isRight);
   }
 
-  /** The right side's columns in each inequality between the sides. */
-  private static Set<Set<Column>> limitedBy(
-      List<Expression> conditions, Predicate<Column> isRight) {
-    return conditions.stream()
-        .map(each -> Comparison.across(each, isRight))
-        .filter(each -> each != null && !each.isEquality())
-        .map(NearestBound::limited)
-        .collect(Collectors.toSet());
+  private final Relation left;
+  private final Node.Join join;
+  private final NearerEnd ends;
+  private final FixedColumns fixed;
+  private final Predicate<Column> isRight;
+  private final List<Expression> conditions = new ArrayList<>();
+  private final List<Bound> bounds = new ArrayList<>();
+  private final Set<Column> inBetween;
+
+  /**
+   * Takes the join with the subqueries of ON attached to its sides.
+   *
+   * @param constants the columns that were made of the left side's constants
+   * @param inBetween the columns that ON reads in the upper end of a BETWEEN
+   */
+  NearestBound(
+      Relation left,
+      Relation right,
+      Node.Join join,
+      Map<Column, Expression> constants,
+      Set<Column> inBetween,
+      Predicate<Column> isOuter) {
+    this.left = left;
+    this.join = join;
+    this.inBetween = inBetween;
+    ends = new NearerEnd(left, right);
+    fixed = new FixedColumns(join.left(), isOuter);
+    isRight = Nodes.of(join.right());
+    // Offsets can be measured, and the right side sorted, only where their constants are spelled.
+    Map<Column, Expression> spelling = new HashMap<>(constants);
+    spelling.keySet().removeIf(ends::isRowsTime);
+    for (Expression written : join.conditions()) {
+      Expression condition = Expressions.replace(written, spelling);
+      Comparison test = Comparison.of(condition);
+      for (Comparison each : test == null ? List.<Comparison>of() : test.bothWays()) {
+        if (isBound(each)) {
+          bounds.add(new Bound(each.uncut(), originOf(written), conditions.size()));
+        }
+      }
+      conditions.add(condition);
+    }
   }
 
-  private Comparison chosen(List<Expression> conditions, Predicate<Column> isRight) {
-    List<Comparison> bounds = new ArrayList<>();
-    List<Expression> earlier = new ArrayList<>();
-    for (Expression condition : conditions) {
-      Comparison bound = Comparison.across(condition, isRight);
-      if (bound != null && !bound.isEquality()) {
-        bounds.add(bound.uncut());
-      } else if (bound == null && bounds.isEmpty()) {
-        earlier.add(condition);
+  private boolean isBound(Comparison test) {
+    return !test.isEquality()
+        && Expressions.reads(test.left(), isRight)
+        && !Expressions.reads(test.left(), isRight.negate())
+        && !Expressions.reads(test.right(), isRight);
+  }
+
+  /** The highest on which a condition depends, beside the right side. */
+  private Origin originOf(Expression condition) {
+    Set<Column> read = Expressions.columns(List.of(condition));
+    read.removeIf(isRight);
+    if (read.isEmpty()) {
+      return Origin.LITERAL;
+    }
+    if (!read.stream().allMatch(fixed::contains)
+        || Expressions.parts(condition).stream().anyMatch(ends::isRowsTime)) {
+      return Origin.ROW;
+    }
+    return Collections.disjoint(read, Expressions.columns(left.values()))
+        ? Origin.ELSEWHERE
+        : Origin.LEFT_CONSTANT;
+  }
+
+  /** Returns it with the right row on its left. */
+  Comparison find() {
+    List<Bound> highest = highest();
+    Bound first =
+        bounds.stream()
+            .filter(each -> highest.contains(each) || endsRange(each, highest))
+            .findFirst()
+            .orElseThrow();
+    List<Bound> range = alike(first, highest);
+    for (Bound each : bounds) {
+      if (each.limited().equals(first.limited()) && endsRange(each, highest)) {
+        // An end on a rounded time would leave ties, which the time itself does not.
+        Expression time =
+            (each.test.left() instanceof Column ? each : range.getFirst()).test.left();
+        return new Comparison(time, each.test.operation(), each.test.right());
       }
     }
-    if (bounds.isEmpty()) {
-      throw Errors.syntax(
-          "ASOF JOIN needs an inequality between its sides, as in p.time <= s.time");
-    }
-    Comparison lookingBack = constantEnd(earlier, bounds);
-    if (lookingBack != null) {
-      return lookingBack;
-    }
-    Comparison bound = among(bounds);
-    if (earlier.stream().anyMatch(each -> mayBeMeantInstead(each, bound, isRight))) {
+    Comparison nearest = ends.among(range.stream().map(Bound::test).toList());
+    if (conditions.subList(0, first.position).stream()
+        .anyMatch(each -> mayBeMeantInstead(each, nearest))) {
       throw Errors.syntax(
           "ASOF JOIN needs one side on each end of its first inequality, as in p.time <= s.time");
     }
-    return bound;
+    return nearest;
+  }
+
+  /** Their order can choose among the left row's columns, but any constant may be a mere filter. */
+  private List<Bound> highest() {
+    Origin origin =
+        bounds.stream().map(Bound::origin).min(Comparator.naturalOrder()).orElse(Origin.LITERAL);
+    List<Bound> highest = bounds.stream().filter(each -> each.origin == origin).toList();
+    if (origin == Origin.LITERAL) {
+      throw Errors.syntax(
+          "ASOF JOIN needs an inequality between its sides, as in p.time <= s.time");
+    }
+    Bound first = highest.getFirst();
+    if ((origin != Origin.ROW && !alike(first, highest).equals(highest))
+        || bounds.stream().anyMatch(each -> rivals(each, first) && !endsRange(each, highest))) {
+      throw Errors.syntax(
+          "ASOF JOIN cannot tell which constant to be near to; use LATERAL with ORDER BY and LIMIT 1");
+    }
+    return highest;
+  }
+
+  /**
+   * Whether a constant time may be meant to decide, in place of a bound that is of no time. In
+   * {@code p.time <= (SELECT ...) AND p.wind <= f.wind}, either one could be the filter.
+   */
+  private static boolean rivals(Bound time, Bound first) {
+    return time.isOfTime()
+        && !first.isOfTime()
+        && (first.origin == Origin.ELSEWHERE
+            || (time.position < first.position
+                && time.test.isBelow()
+                && time.origin != Origin.LITERAL));
+  }
+
+  /** The bounds that limit the same columns as this one. */
+  private static List<Bound> alike(Bound bound, List<Bound> others) {
+    return others.stream().filter(each -> each.limited().equals(bound.limited())).toList();
   }
 
   /**
    * In {@code p.time <= now() AND p.time >= f.commissioned}, the join looks back from the constant.
-   * Any other constant is only a limit, and so is this one beside a time from the left row's own.
+   * It does not if the start is written first, other than in a BETWEEN, or is from a table's time.
    */
-  private @Nullable Comparison constantEnd(List<Expression> earlier, List<Comparison> bounds) {
-    if (bounds.stream().anyMatch(each -> each.isBelow() || isFromRowsTime(each.right()))) {
-      return null;
-    }
-    return earlier.stream()
-        .map(Comparison::of)
-        .filter(
-            each -> each != null && each.isBelow() && !Expressions.reads(each.right(), _ -> true))
-        .map(Comparison::uncut)
-        .filter(each ->
-            each.left().type().isTimestamp() && each.left().equals(bounds.getFirst().left()))
-        .findFirst()
-        .orElse(null);
+  private boolean endsRange(Bound end, List<Bound> highest) {
+    List<Bound> starts = alike(end, highest);
+    return end.isOfTime()
+        && end.test.isBelow()
+        && !starts.isEmpty()
+        && (end.position < starts.getFirst().position || inBetween.containsAll(end.limited()))
+        && starts.stream()
+            .allMatch(each ->
+                each.isOfTime() && !each.test.isBelow() && !isFromRowsTime(each.test.right()));
+  }
+
+  /** Also through groups, unions and subqueries, whatever they call it. */
+  private boolean isFromRowsTime(Expression value) {
+    return Expressions.parts(value).stream().anyMatch(ends::isRowsTime)
+        || Nodes.withSources(Expressions.columns(List.of(value)), join.left()).stream()
+            .anyMatch(
+                each -> ends.isRowsTime(each) || Nodes.tableWithTime(join.left(), each) != null);
   }
 
   /**
    * Whether an earlier condition, such as {@code f.time - p.time >= '0'}, may be the inequality
    * that was to decide. It is only a limit of the distance if it measures from the bound's own end.
    */
-  private boolean mayBeMeantInstead(
-      Expression earlier, Comparison bound, Predicate<Column> isRight) {
+  private boolean mayBeMeantInstead(Expression earlier, Comparison bound) {
     Comparison written =
         Comparison.of(requireNonNullElse(Expressions.operandOf(Operation.NOT, earlier), earlier));
     return written != null
         && !written.isEquality()
-        && Expressions.reads(earlier, limited(bound)::contains)
-        && Expressions.reads(earlier, isRight.negate())
-        && !isAtRowsTime(bound)
+        && Expressions.reads(earlier, NearerEnd.limited(bound)::contains)
+        && originOf(earlier) == Origin.ROW
+        && !ends.isAtRowsTime(bound)
         && !Expressions.contains(earlier, bound.right());
-  }
-
-  /**
-   * The first, unless another closes a range with it. Then the end at the left row counts. In each,
-   * the right row is on the left.
-   */
-  private Comparison among(List<Comparison> bounds) {
-    // A bound on a rounded time would leave ties, which one on the time itself does not.
-    Comparison first =
-        bounds.stream()
-            .filter(each ->
-                each.left() instanceof Column
-                    && each.isBelow() == bounds.getFirst().isBelow()
-                    && limited(each).equals(limited(bounds.getFirst())))
-            .findFirst()
-            .orElse(bounds.getFirst());
-    Comparison opposite =
-        bounds.stream()
-            .filter(
-                each -> each.isBelow() != first.isBelow() && limited(each).equals(limited(first)))
-            .findFirst()
-            .orElse(null);
-    if (opposite == null) {
-      return first;
-    }
-    // BETWEEN gives its ends in this order, so there the order says nothing.
-    boolean isOrdered =
-        first.operation() != Operation.GREATER_OR_EQUAL
-            || opposite.operation() != Operation.LESS_OR_EQUAL;
-    if (isAtRowsTime(first) != isAtRowsTime(opposite)) {
-      return isAtRowsTime(first) ? first : opposite;
-    }
-    // Both ends may be computed from a column that is itself computed from the row's time.
-    Comparison byColumn =
-        nearer(
-            first,
-            opposite,
-            isOrdered,
-            columnsFrom(value ->
-                !(value instanceof Constant)
-                    && Expressions.contains(first.right(), value)
-                    && Expressions.contains(opposite.right(), value)));
-    Comparison byTime =
-        left.values().stream()
-                .filter(this::isRowsTime)
-                .anyMatch(time ->
-                    Expressions.contains(first.right(), time)
-                        && Expressions.contains(opposite.right(), time))
-            ? nearer(first, opposite, isOrdered, columnsFrom(this::isRowsTime))
-            : byColumn;
-    if (byColumn == null || !(byColumn.equals(byTime) || (isOrdered && byColumn.equals(first)))) {
-      throw unclear();
-    }
-    return byColumn;
-  }
-
-  /** The left row's columns, but for those that are computed from one of these origins. */
-  private Set<Expression> columnsFrom(Predicate<Expression> isOrigin) {
-    List<Expression> origins = left.values().stream().filter(isOrigin).toList();
-    return left.values().stream()
-        .filter(value ->
-            origins.contains(value)
-                || origins.stream().noneMatch(origin -> Expressions.contains(value, origin)))
-        .collect(Collectors.toSet());
-  }
-
-  /** The end that is nearer to these columns of the left row, or null if that is unclear. */
-  private @Nullable Comparison nearer(
-      Comparison first, Comparison opposite, boolean isOrdered, Set<Expression> columns) {
-    for (var pair : List.of(List.of(first, opposite), List.of(opposite, first))) {
-      if (isOffset(pair.getLast().right(), pair.getFirst().right(), columns)) {
-        return pair.getFirst();
-      }
-    }
-    Comparison upper = first.isBelow() ? first : opposite;
-    Comparison lower = first.isBelow() ? opposite : first;
-    Integer upperOffset = offsetOf(upper, columns);
-    Integer lowerOffset = offsetOf(lower, columns);
-    if (upperOffset == null || lowerOffset == null) {
-      return null;
-    }
-    if (upperOffset <= 0 && lowerOffset < 0) {
-      return upper;
-    }
-    if (lowerOffset >= 0 && upperOffset > 0) {
-      return lower;
-    }
-    boolean hideTheirOffsets =
-        upperOffset == 0
-            && lowerOffset == 0
-            && !upper.right().equals(lower.right())
-            && Expressions.reads(
-                upper.right(), Expressions.columns(List.of(lower.right()))::contains);
-    return isOrdered && !hideTheirOffsets ? first : null;
-  }
-
-  private static TallowException unclear() {
-    return Errors.syntax(
-        "ASOF JOIN cannot tell which end of this range is nearest; end the range at the left row's time, or use LATERAL with ORDER BY and LIMIT 1");
-  }
-
-  private boolean isAtRowsTime(Comparison bound) {
-    return bound.left() instanceof Column && isRowsTime(bound.right());
-  }
-
-  /** Also through groups and unions, whatever they call it. */
-  private boolean isFromRowsTime(Expression value) {
-    return Expressions.parts(value).stream().anyMatch(this::isRowsTime)
-        || Nodes.withSources(Expressions.columns(List.of(value)), left.node()).stream()
-            .anyMatch(this::isRowsTime);
-  }
-
-  private boolean isRowsTime(Expression value) {
-    return Nodes.tableWithTime(left.node(), value) != null
-        || left.columns().stream()
-            .anyMatch(each -> each.name().equals("time") && each.value().equals(value));
-  }
-
-  /**
-   * Whether one end is a column of the left row, perhaps converted, and ON computes the other from
-   * it.
-   */
-  private static boolean isOffset(Expression far, Expression near, Set<Expression> columns) {
-    Expression column = columnIn(near, columns);
-    return column != null && columnIn(far, columns) == null && Expressions.contains(far, column);
-  }
-
-  private static @Nullable Expression columnIn(Expression end, Set<Expression> columns) {
-    if (columns.contains(end)) {
-      return end;
-    }
-    return end instanceof Expression.Call call && CONVERSIONS.contains(call.operation())
-        ? columnIn(call.argument(0), columns)
-        : null;
-  }
-
-  private static Set<Column> limited(Comparison bound) {
-    return Expressions.columns(List.of(bound.left()));
-  }
-
-  /** The sign of an end's distance from the left row, or null if that depends on the rows. */
-  private @Nullable Integer offsetOf(Comparison bound, Set<Expression> columns) {
-    Map<Operation, Integer> signs =
-        Map.of(Operation.LESS, 1, Operation.EQUAL, 0, Operation.GREATER, -1);
-    for (var sign : signs.entrySet()) {
-      if (atOneTime(Expressions.test(sign.getKey(), bound.left(), bound.right()), columns)
-          .equals(Constant.TRUE)) {
-        return sign.getValue();
-      }
-    }
-    return null;
-  }
-
-  /**
-   * Gives these columns and the right side's one value, however a view computes them. That leaves
-   * the offsets.
-   */
-  private Expression atOneTime(Expression value, Set<Expression> columns) {
-    ValueType type = value.type();
-    if (value instanceof Constant) {
-      return value;
-    }
-    if (value instanceof Column || columns.contains(value) || right.values().contains(value)) {
-      String text =
-          switch (type) {
-            case DATE -> SOME_TIME.split(" ", 2)[0];
-            case TIME -> SOME_TIME.split(" ", 2)[1];
-            default ->
-                type.isNumber() || type == ValueType.INTERVAL
-                    ? "1"
-                    : type.isTimestamp() || type == ValueType.TEXT ? SOME_TIME : null;
-          };
-      return text == null ? value : ValueText.parse(type, text, ZoneOffset.UTC);
-    }
-    Expression known = value.mapChildren(child -> atOneTime(child, columns));
-    return Expressions.reads(known, _ -> true) ? known : Expressions.foldIfPossible(known);
   }
 }

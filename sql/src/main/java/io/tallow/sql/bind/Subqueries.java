@@ -122,6 +122,13 @@ final class Subqueries {
     return mark;
   }
 
+  /** The column that has a joined subquery's value. */
+  static Column resultOf(Node.Join subquery) {
+    return subquery.mark() != null
+        ? subquery.mark()
+        : ((Node.Compute) subquery.right()).values().keySet().iterator().next();
+  }
+
   /** The columns that the subqueries in some expressions read, along with their own. */
   Set<Column> readBy(List<? extends Expression> expressions) {
     Set<Column> read = Expressions.columns(expressions);

@@ -7,11 +7,12 @@ import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stale marker also ends a series whose value a subquery computes. */
 class ComputedMarkersTest {
@@ -24,10 +25,9 @@ class ComputedMarkersTest {
     columns.add(new Column(3, "value", ColumnType.DOUBLE, ColumnRole.FIELD));
     client.backend.current = MemoryBackend.schema("Fleet", 1, 0, columns);
     client.backend.mirrored = client.backend.current;
-    client.backend.add(60, "marge", "t01", 1000.0);
-    client.backend.add(50, "marge", "t01", null);
-    client.backend.add(10, "marge", "t01", 1000.0);
-    client.backend.rows.replaceAll(row -> row.subList(0, columns.size()));
+    add(60, "t01", 1000.0);
+    add(50, "t01", null);
+    add(10, "t01", 1000.0);
   }
 
   @ParameterizedTest
@@ -39,6 +39,11 @@ class ComputedMarkersTest {
           round(abs(-value) * 0.001) + 1 @ 40
           (value > 0)::int @ 20
           coalesce(value / 1000, 2) @ 100
+          value / 200 / length(farm) @ 20
+          CASE WHEN value > 0 THEN 1 WHEN value <= 0 THEN 0 END @ 20
+          CASE WHEN value IS NOT NULL THEN length(farm) END @ 100
+          CASE farm WHEN 'marge' THEN value / 1000 END @ 20
+          coalesce(value / 1000, nullif(length(farm), 5)) @ 20
           """)
   void anExpressionKeepsTheMarkersThatItLeavesNull(String value, String total) {
     String rows = "SELECT farm, time, %s AS kw FROM fleet".formatted(value);
@@ -47,6 +52,11 @@ class ComputedMarkersTest {
             "(%s) s",
             "(%1$s UNION ALL %1$s WHERE farm = 'b') s",
             "(%1$s UNION %1$s) s",
+            "(SELECT DISTINCT * FROM (%s) r) s",
+            "(%1$s EXCEPT %1$s WHERE farm = 'b') s",
+            "(SELECT farm, time, avg(kw) AS kw FROM (%s) r GROUP BY 1, 2) s",
+            "(SELECT farm, time, last(kw, time) AS kw FROM (%1$s UNION ALL %1$s) r GROUP BY 1, 2) s",
+            "(SELECT farm, time_bucket_gapfill('5 min', time, now() - INTERVAL '1 hour', now()) AS time, max(kw) AS kw FROM (%s) r GROUP BY 1, 2) s",
             "(VALUES ('marge')) v (farm) LEFT JOIN (%s) s USING (farm)")) {
       assertTotal(source.formatted(rows), total);
     }
@@ -60,6 +70,9 @@ class ComputedMarkersTest {
           avg(value) / 1000 @ 20
           sum(value / 1000) @ 20
           max(value) / 1000 @ 20
+          sum(value / 200 / length(farm)) @ 20
+          percentile_cont(0.5) WITHIN GROUP (ORDER BY value) / 1000 @ 20
+          sum(value) FILTER (WHERE turbine = 't01') / 1000 @ 20
           count(*) @ 60
           """)
   void aGroupOfOnlyMarkersIsOne(String value, String total) {
@@ -67,22 +80,75 @@ class ComputedMarkersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "above the union, a null may also come from the other operand",
-      withExceptions = AssertionError.class)
   void anExpressionWithAnotherColumnKeepsTheMarkers() {
     String rows = "SELECT farm, time, value / 200 / length(farm) AS kw FROM fleet";
     assertTotal("(%1$s UNION %1$s) s".formatted(rows), "20");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "above the union, a null may also be the other branch's missing sample",
-      withExceptions = AssertionError.class)
   void aUnionWithOtherRowsKeepsTheMarkers() {
     assertTotal(
         "(SELECT farm, time, value / 1000 AS kw FROM fleet UNION ALL SELECT farm, time, length(farm) FROM fleet WHERE farm = 'b') s",
         "20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UNION", "UNION ALL"})
+  void anyOtherNullIsAMissingSample(String union) {
+    add(55, "t01", 7.0);
+    String rows = "SELECT farm, time, nullif(value, 7) / 1000 AS kw FROM fleet";
+    assertTotal("(%1$s %2$s %1$s WHERE farm = 'b') s".formatted(rows, union), "20");
+    assertTotal(
+        "(SELECT farm, time, sum(kw) AS kw FROM (%s) r GROUP BY 1, 2) s".formatted(rows), "20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(value) FILTER (WHERE turbine = 't01')",
+        "max(CASE WHEN turbine = 't01' AND value > 0 THEN value END)",
+        "max(CASE WHEN turbine <> 't01' OR value < 0 THEN NULL ELSE value END)",
+        "sum(value * CASE turbine WHEN 't01' THEN 1 END)"
+      })
+  void aGroupIgnoresTheMarkersOfTheSeriesThatItLeavesOut(String value) {
+    add(55, "t02", null);
+    assertTotal(
+        "(SELECT farm, time, %s / 1000 AS kw FROM fleet GROUP BY 1, 2) s".formatted(value), "20");
+  }
+
+  @Test
+  void aSubqueryForEachRowKeepsThatRowsMarker() {
+    String scaled =
+        "SELECT value / size AS kw FROM (VALUES ('marge', 1000), ('b', 1)) v (id, size) WHERE id = farm";
+    assertTotal("fleet LEFT JOIN LATERAL (%s) s ON true".formatted(scaled), "20");
+    assertTotal("(SELECT farm, time, (%s) AS kw FROM fleet) s".formatted(scaled), "20");
+  }
+
+  @Test
+  void aUnionStillDropsARowThatRepeatsAMarkersValue() {
+    String rows = "SELECT farm, turbine, time, %s AS kw FROM fleet";
+    assertThat(
+            client.run(
+                "SELECT count(*), integral(kw, time, INTERVAL '1 minute', 'locf') FROM (%s UNION %s) s"
+                    .formatted(
+                        rows.formatted("coalesce(value / 1000, 1)"),
+                        rows.formatted("sign(extract(epoch FROM time))"))))
+        .containsExactly("3|60");
+  }
+
+  @Test
+  void aWindowKeepsTheMarkersToo() {
+    String rows = "SELECT farm, time, value / 200 / length(farm) AS kw FROM fleet";
+    assertThat(
+            client.run(
+                "SELECT DISTINCT integral(kw, time, INTERVAL '1 minute', 'locf') OVER () FROM (%1$s UNION %1$s) s"
+                    .formatted(rows)))
+        .containsExactly("10");
+  }
+
+  private void add(int minutesAgo, String turbine, @Nullable Double value) {
+    client.backend.add(minutesAgo, "marge", turbine, value);
+    client.backend.rows.replaceAll(row -> row.subList(0, 4));
   }
 
   private void assertTotal(String source, String total) {
@@ -90,5 +156,6 @@ class ComputedMarkersTest {
         "SELECT integral(kw, time, INTERVAL '1 minute', 'locf') FROM %s WHERE time >= now() - INTERVAL '1 hour' AND time < now() GROUP BY farm"
             .formatted(source);
     assertThat(client.run(query)).as(source).containsExactly(total);
+    assertThat(client.runOnGateway(query)).as(source).containsExactly(total);
   }
 }

@@ -1,56 +1,42 @@
 package io.tallow.sql.weighted;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Call;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Span;
+import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.Reduction;
+import io.tallow.sql.plan.Reductions;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * Lets Prometheus's stale markers end a series. A marker is stored as a null in a table whose only
- * field is {@code value}. An aggregate of that field takes it as a sample of {@link Span#END}.
+ * field is {@code value}. Where an aggregate's value is null and is computed from a marker, the
+ * aggregate takes a sample of {@link Span#END}.
+ *
+ * <p>Other nulls are only missing samples. So each union and group on the way gains a column that
+ * says which of its values come from a marker, unless all of its nulls do.
+ *
+ * @param times the aggregate's time and its sources. Only the tables that give one have markers.
  */
-final class StaleMarkers {
-  /** Null just where an operand is. */
-  private static final Set<Operation> KEEP_NULLS =
-      EnumSet.of(
-          Operation.CAST,
-          Operation.NOT,
-          Operation.EQUAL,
-          Operation.NOT_EQUAL,
-          Operation.LESS,
-          Operation.LESS_OR_EQUAL,
-          Operation.GREATER,
-          Operation.GREATER_OR_EQUAL,
-          Operation.ADD,
-          Operation.SUBTRACT,
-          Operation.MULTIPLY,
-          Operation.DIVIDE,
-          Operation.MODULO,
-          Operation.NEGATE,
-          Operation.ABS,
-          Operation.SIGN,
-          Operation.FLOOR,
-          Operation.CEIL,
-          Operation.ROUND,
-          Operation.ROUND_DECIMAL,
-          Operation.TRUNC,
-          Operation.FIT_NUMERIC,
-          Operation.SQRT,
-          Operation.POWER,
-          Operation.EXP,
-          Operation.LN,
-          Operation.LOG10);
-
+record StaleMarkers(ColumnIds ids, Set<Column> times) {
   /** Null just where all of a group's inputs are. */
   private static final Set<Aggregate.Function> SKIP_NULLS =
       EnumSet.of(
@@ -59,74 +45,278 @@ final class StaleMarkers {
           Aggregate.Function.MIN,
           Aggregate.Function.MAX);
 
-  private StaleMarkers() {}
+  /** These can have a value though an operand is null. */
+  private static final Set<Operation> CHOICES =
+      EnumSet.of(Operation.COALESCE, Operation.GREATEST, Operation.LEAST);
+
+  /**
+   * Rows that show their markers.
+   *
+   * @param tests for each column that can come from a marker, the condition that it does
+   */
+  private record Marked(Node rows, Map<Column, Expression> tests) {
+    Marked over(Node other) {
+      return new Marked(other, tests);
+    }
+
+    boolean canMark(Expression value) {
+      return Expressions.reads(value, tests::containsKey);
+    }
+
+    /**
+     * The condition that a value comes from a marker.
+     *
+     * @param isMixed whether a group will mix the value with those of other series. A marker then
+     *     counts only where a sample would, or {@code sum(value) FILTER (WHERE name = 'a')} would
+     *     end with any series.
+     */
+    Expression testOf(Expression value, boolean isMixed) {
+      if (!canMark(value)) {
+        return Constant.FALSE;
+      }
+      if (value instanceof Column column) {
+        return requireNonNull(tests.get(column));
+      }
+      if (isMixed && value instanceof Call call && call.operation() == Operation.CASE) {
+        return ofBranches(call.arguments());
+      }
+      List<Expression> all = new ArrayList<>();
+      all.add(any(Expressions.map(value.children(), each -> testOf(each, isMixed))));
+      if (isMixed && value instanceof Call call && !CHOICES.contains(call.operation())) {
+        call.arguments().stream()
+            .filter(each -> !canMark(each) && !(each instanceof Constant))
+            .forEach(each -> all.add(letsPass(call.operation(), each)));
+      }
+      return requireNonNull(Expressions.all(all));
+    }
+
+    private Expression ofBranches(List<Expression> parts) {
+      Expression test = testOf(parts.getLast(), true);
+      for (int i = parts.size() - 3; i >= 0; i -= 2) {
+        Expression when = parts.get(i);
+        Expression chosen =
+            Expressions.test(Operation.CASE, when, testOf(parts.get(i + 1), true), test);
+        test = any(List.of(testOf(when, true), chosen));
+      }
+      return test;
+    }
+
+    /** Whether an operand leaves the result to the others. */
+    private static Expression letsPass(Operation operation, Expression operand) {
+      return switch (operation) {
+        case AND -> operand;
+        case OR -> Expressions.test(Operation.NOT, Expressions.orElse(operand, Constant.FALSE));
+        default -> Expressions.isPresent(operand);
+      };
+    }
+
+    Marked with(Map<Column, Expression> values, boolean isMixed) {
+      Map<Column, Expression> more = new HashMap<>(tests);
+      values.forEach((column, value) -> {
+        if (canMark(value)) {
+          more.put(column, testOf(value, isMixed));
+        }
+      });
+      return new Marked(rows, more);
+    }
+  }
 
   /** Takes a group or a window that has time-weighted aggregates. */
-  static Node endingSeriesIn(Node step) {
-    Node rows = Nodes.inputs(step).getFirst();
-    return Nodes.mapTimeWeighted(step, each -> ending(each, rows));
+  static Node endingSeriesIn(Node written, ColumnIds ids) {
+    Node step = written;
+    List<Reduction.TimeWeighted> all =
+        Nodes.timeWeightedAt(step).stream().filter(StaleMarkers::canEnd).toList();
+    for (Expression time : all.stream().map(Reduction.TimeWeighted::time).distinct().toList()) {
+      Node rows = Nodes.inputs(step).getFirst();
+      Marked marked =
+          new StaleMarkers(ids, Nodes.withSources(TimeTests.timesIn(time), rows))
+              .mark(rows, all.stream().map(each -> each.inputs().getFirst()).toList(), false);
+      step =
+          Nodes.mapTimeWeighted(
+              Nodes.mapInputs(step, _ -> marked.rows),
+              each -> canEnd(each) && each.time().equals(time) ? ending(each, marked) : each);
+    }
+    return step;
   }
 
-  private static Reduction.TimeWeighted ending(Reduction.TimeWeighted aggregate, Node rows) {
-    // A counter goes on counting while it is away.
-    if (aggregate.span() == Aggregate.Function.COUNTER_SPAN || !aggregate.mayEnd()) {
-      return aggregate;
-    }
-    Expression value = aggregate.inputs().getFirst();
-    Set<Column> times = Nodes.withSources(TimeTests.timesIn(aggregate.time()), rows);
-    for (Column column : Expressions.columns(List.of(value))) {
-      if (showsMarkers(rows, column, times)) {
-        Expression end = Constant.of(ValueType.DOUBLE, Span.END);
-        if (!value.equals(column)) {
-          end = Expressions.onlyIf(Expressions.test(Operation.IS_NULL, column), end);
-        }
-        return aggregate.withInputs(List.of(Expressions.orElse(value, end), aggregate.time()));
-      }
-    }
-    return aggregate;
+  /** A counter goes on counting while it is away. */
+  private static boolean canEnd(Reduction.TimeWeighted aggregate) {
+    return aggregate.mayEnd() && aggregate.span() != Aggregate.Function.COUNTER_SPAN;
   }
 
-  /** Whether a value is null just at the markers of a table that gives one of these times. */
-  private static boolean showsMarkers(Node node, Expression value, Set<Column> times) {
-    if (value instanceof Expression.Call call) {
-      List<Expression> varying =
-          call.arguments().stream()
-              .filter(
-                  each -> !(each instanceof Constant) || each.equals(Constant.nullOf(each.type())))
-              .toList();
-      return KEEP_NULLS.contains(call.operation())
-          && !varying.isEmpty()
-          && varying.stream().allMatch(each -> showsMarkers(node, each, times));
+  private static Reduction.TimeWeighted ending(Reduction.TimeWeighted aggregate, Marked marked) {
+    List<Expression> inputs = new ArrayList<>(aggregate.inputs());
+    Expression value = inputs.getFirst();
+    if (marked.canMark(value)) {
+      Expression test = marked.testOf(value, false);
+      Expression end = Constant.of(ValueType.DOUBLE, Span.END);
+      inputs.set(
+          0,
+          Expressions.orElse(
+              value, test.equals(isNull(value)) ? end : Expressions.onlyIf(test, end)));
     }
-    if (!(value instanceof Column column) || !Nodes.provides(node, column)) {
-      return false;
+    return aggregate.withInputs(inputs);
+  }
+
+  /** Finds the tests of the columns that some values read. */
+  private Marked mark(Node node, Collection<? extends Expression> values, boolean isMixed) {
+    List<Column> wanted = Expressions.columns(values).stream().filter(Nodes.of(node)).toList();
+    Marked none = new Marked(node, Map.of());
+    if (wanted.isEmpty()) {
+      return none;
     }
     return switch (node) {
-      case Node.Table table -> {
-        var fields = table.schema().fields();
-        yield times.contains(table.time())
-            && column.type() == ValueType.DOUBLE
-            && fields.size() == 1
-            && fields.getFirst().name().equals("value")
-            && table.column(fields.getFirst()).equals(column);
+      case Node.Table table -> ofTable(table);
+      case Node.Values _, Node.Shared _, Node.Weigh _ -> none;
+      case Node.Filter _, Node.Top _, Node.Window _, Node.Expand _ -> below(node, wanted, isMixed);
+      case Node.Compute compute -> {
+        Map<Column, Expression> computed = among(compute.values(), wanted);
+        yield below(node, Expressions.concat(wanted, computed.values()), isMixed)
+            .with(computed, isMixed);
       }
-      case Node.Compute compute ->
-          showsMarkers(compute.input(), compute.values().getOrDefault(column, column), times);
-      case Node.Group group ->
-          group.reductions().get(column) instanceof Reduction.Plain plain
-              ? SKIP_NULLS.contains(plain.function())
-                  && showsMarkers(group.input(), plain.inputs().getFirst(), times)
-              : showsMarkers(group.input(), group.keys().getOrDefault(column, column), times);
-      case Node.Union union ->
-          union.branches().stream()
-              .allMatch(branch ->
-                  showsMarkers(
-                      branch.input(),
-                      branch.outputs().get(union.columns().indexOf(column)),
-                      times));
-      case Node.FillGaps _, Node.Values _, Node.Shared _, Node.Weigh _ -> false;
-      case Node.Filter _, Node.Top _, Node.Window _, Node.Expand _, Node.Let _, Node.Join _ ->
-          Nodes.inputs(node).stream().anyMatch(input -> showsMarkers(input, column, times));
+      case Node.Let(int slot, var definition, var recursion, Node body) -> {
+        Marked inner = mark(body, wanted, isMixed);
+        yield inner.over(new Node.Let(slot, definition, recursion, inner.rows));
+      }
+      case Node.Join join -> ofJoin(join, wanted, isMixed);
+      case Node.FillGaps fill -> ofGaps(fill, wanted, isMixed);
+      case Node.Group group -> ofGroups(group, wanted, isMixed);
+      case Node.Union union -> ofUnion(union, wanted, isMixed);
     };
+  }
+
+  private Marked below(Node step, Collection<? extends Expression> values, boolean isMixed) {
+    Marked inner = mark(Nodes.inputs(step).getFirst(), values, isMixed);
+    return inner.over(Nodes.mapInputs(step, _ -> inner.rows));
+  }
+
+  private Marked ofTable(Node.Table table) {
+    var fields = table.schema().fields();
+    Column value = fields.size() == 1 ? table.column(fields.getFirst()) : null;
+    return value != null
+            && value.type() == ValueType.DOUBLE
+            && fields.getFirst().name().equals("value")
+            && times.contains(table.time())
+        ? new Marked(table, Map.of(value, isNull(value)))
+        : new Marked(table, Map.of());
+  }
+
+  private Marked ofJoin(Node.Join join, List<Column> wanted, boolean isMixed) {
+    // A subquery on the right may compute its values from the left row.
+    Marked left = mark(join.left(), Nodes.withSources(Set.copyOf(wanted), join.right()), isMixed);
+    Marked right = mark(join.right(), wanted, isMixed);
+    Map<Column, Expression> tests = new HashMap<>(left.tests);
+    for (Column column : wanted.stream().filter(Nodes.of(join.right())).toList()) {
+      List<Expression> parts = new ArrayList<>(List.of(right.testOf(column, isMixed)));
+      Nodes.withSources(Set.of(column), join.right())
+          .forEach(source -> parts.add(left.testOf(source, isMixed)));
+      if (!any(parts).equals(Constant.FALSE)) {
+        tests.put(column, any(parts));
+      }
+    }
+    return new Marked(join.with(left.rows, right.rows, join.conditions()), tests);
+  }
+
+  /** The nulls of an added row are no markers, so the tests are computed before it is added. */
+  private Marked ofGaps(Node.FillGaps fill, List<Column> wanted, boolean isMixed) {
+    Map<Column, Expression> filled = new LinkedHashMap<>();
+    among(fill.filled(), wanted).forEach((column, each) -> filled.put(column, each.value()));
+    Marked inner =
+        mark(fill.input(), Expressions.concat(wanted, filled.values()), isMixed)
+            .with(filled, isMixed);
+    Map<Column, Expression> added = new LinkedHashMap<>();
+    Map<Column, Expression> tests = new HashMap<>();
+    for (Column column : wanted) {
+      if (inner.canMark(column)) {
+        tests.put(column, ids.columnFor(inner.testOf(column, isMixed), ValueType.BOOLEAN, added));
+      }
+    }
+    return new Marked(Nodes.mapInputs(fill, _ -> Nodes.compute(inner.rows, added)), tests);
+  }
+
+  /** An aggregate comes from a marker if it has no value, and its group has a marker. */
+  private Marked ofGroups(Node.Group group, List<Column> wanted, boolean isMixed) {
+    Map<Column, Expression> sources = among(group.keys(), wanted);
+    boolean mixes = isMixed;
+    for (var each : among(group.reductions(), wanted).entrySet()) {
+      List<Expression> inputs = each.getValue().inputs();
+      if (!inputs.isEmpty() && !(each.getValue() instanceof Reduction.TimeWeighted)) {
+        sources.put(each.getKey(), inputs.getFirst());
+        mixes = true;
+      }
+    }
+    Marked inner = mark(group.input(), sources.values(), mixes);
+    sources.values().removeIf(source -> !inner.canMark(source));
+    Map<Column, Reduction> reductions = new LinkedHashMap<>(group.reductions());
+    Map<Column, Expression> tests = new HashMap<>();
+    for (var each : sources.entrySet()) {
+      Column column = each.getKey();
+      Expression test = inner.testOf(each.getValue(), mixes);
+      Reduction reduction = reductions.get(column);
+      boolean keepsNulls =
+          reduction == null
+              || (reduction instanceof Reduction.Plain plain
+                  && SKIP_NULLS.contains(plain.function()));
+      if (keepsNulls && test.equals(isNull(each.getValue()))) {
+        tests.put(column, isNull(column));
+      } else {
+        // As a key, the test would split groups.
+        Column hasMarker =
+            ids.columnFor(
+                Reductions.of(Aggregate.Function.MAX, test), ValueType.BOOLEAN, reductions);
+        tests.put(
+            column,
+            reduction == null
+                ? hasMarker
+                : Expressions.test(Operation.AND, hasMarker, isNull(column)));
+      }
+    }
+    return new Marked(group.with(inner.rows, group.keys(), reductions), tests);
+  }
+
+  private Marked ofUnion(Node.Union union, List<Column> wanted, boolean isMixed) {
+    List<Node> inputs = new ArrayList<>();
+    Map<Column, List<Expression>> outputs = new LinkedHashMap<>();
+    Map<Column, List<Expression>> ofBranches = new LinkedHashMap<>();
+    for (Projection branch : union.branches()) {
+      Map<Column, Expression> values = branch.named(union.columns());
+      Marked inner = mark(branch.input(), among(values, wanted).values(), isMixed);
+      inputs.add(inner.rows);
+      values.forEach((column, value) -> {
+        outputs.computeIfAbsent(column, _ -> new ArrayList<>()).add(value);
+        if (wanted.contains(column)) {
+          ofBranches
+              .computeIfAbsent(column, _ -> new ArrayList<>())
+              .add(inner.testOf(value, isMixed));
+        }
+      });
+    }
+    Map<Column, Expression> tests = new HashMap<>();
+    ofBranches.forEach((column, each) -> {
+      if (each.equals(Expressions.map(requireNonNull(outputs.get(column)), StaleMarkers::isNull))) {
+        tests.put(column, isNull(column));
+      } else if (!each.stream().allMatch(Constant.FALSE::equals)) {
+        tests.put(column, ids.columnFor(each, ValueType.BOOLEAN, outputs));
+      }
+    });
+    return new Marked(Node.Union.of(inputs, outputs), tests);
+  }
+
+  private static <T> Map<Column, T> among(Map<Column, T> values, List<Column> wanted) {
+    Map<Column, T> some = new LinkedHashMap<>(values);
+    some.keySet().retainAll(wanted);
+    return some;
+  }
+
+  private static Expression isNull(Expression value) {
+    return Expressions.test(Operation.IS_NULL, value);
+  }
+
+  private static Expression any(List<Expression> tests) {
+    List<Expression> some =
+        tests.stream().filter(each -> !each.equals(Constant.FALSE)).distinct().toList();
+    return some.size() > 1
+        ? new Call(Operation.OR, some, ValueType.BOOLEAN)
+        : some.stream().findFirst().orElse(Constant.FALSE);
   }
 }

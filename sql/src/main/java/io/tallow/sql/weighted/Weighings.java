@@ -93,7 +93,7 @@ public final class Weighings {
           Node stored = new StoredInstants(ids).weighedIn(plain);
           return stored instanceof Node.Group group
               ? new Weighings(ids, group).weighed(isDraft)
-              : withSeries((Node.Window) StaleMarkers.endingSeriesIn(stored), ids);
+              : StaleMarkers.endingSeriesIn(withSeries((Node.Window) stored, ids), ids);
         };
     Node step = isNeededAt(node) ? UncutComparisons.around(inPlainForm(node), ids, weigh) : node;
     return Nodes.mapInputs(step, input -> resolve(input, ids, isDraft));
@@ -166,15 +166,11 @@ public final class Weighings {
     }
     List<Node.Edge> edges = range.edges().stream().map(this::edgeOf).toList();
     List<Node.Edge> ends = ends();
+    var ending =
+        (Node.Group) StaleMarkers.endingSeriesIn(Nodes.mapInputs(group, _ -> samples), ids);
     var whole =
         new Node.Weigh(
-            samples,
-            series.outputs(),
-            edges,
-            ends,
-            bucket,
-            keys,
-            ((Node.Group) StaleMarkers.endingSeriesIn(group)).reductions());
+            ending.input(), series.outputs(), edges, ends, bucket, keys, ending.reductions());
     if (range.isOnTop() || (whole.others().isEmpty() && !range.hasOuterJoin())) {
       return whole;
     }

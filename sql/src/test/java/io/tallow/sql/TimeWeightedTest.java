@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each case runs on the storage nodes, and on the gateway as it does before cluster version 5. */
 class TimeWeightedTest {
@@ -179,14 +178,54 @@ class TimeWeightedTest {
         .containsExactly(expected.split(" "));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a date means midnight in the session's zone",
-      withExceptions = AssertionError.class)
-  void aDateFromAnotherZoneWeighsItsStoredInstants() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT AREA FROM DATES WHERE DAY @ 23
+          SELECT AREA FROM DATES WHERE t BETWEEN '2025-03-29' AND '2025-03-31' @ 47
+          SELECT AREA FROM DATES WHERE t >= (SELECT DATE '2025-03-30') AND t < TIMESTAMP '2025-03-31' @ 23
+          SELECT AREA FROM DATES WHERE t >= '2025-03-30' AND t < 'infinity' @ 193
+          SELECT t, AREA FROM DATES WHERE t >= '2025-03-29' AND t < '2025-03-31' GROUP BY t ORDER BY t @ 2025-03-29|24 2025-03-30|23
+          SELECT AREA FROM (VALUES (1)) v LEFT JOIN DATES ON DAY @ 23
+          SELECT AREA FROM (SELECT * FROM DATES UNION SELECT * FROM DATES) u WHERE DAY @ 23
+          SELECT AREA FROM (SELECT (LOCAL)::date - 1 AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE t >= '2025-03-29' AND t < '2025-03-30' @ 23
+          SELECT AREA FROM (SELECT t::timestamp AT TIME ZONE 'Europe/Paris' AS t, power FROM DATES) r WHERE t >= '2025-03-29 23:00Z' AND t < '2025-03-30 22:00Z' @ 23
+          SELECT AREA FROM (SELECT t::timestamptz AS t, power FROM DATES) r WHERE DAY @ 23
+          SELECT AREA FROM (SELECT t::date AS t, power FROM (SELECT date_trunc('day', LOCAL) AS t, avg(power) AS power FROM fleet GROUP BY 1) r) s WHERE DAY @ 23
+          SELECT AREA FROM (SELECT date_trunc('month', t) AS t, avg(power) AS power FROM DATES GROUP BY 1) m WHERE t >= '2025-03-01' AND t < '2025-04-01' @ 743
+          SELECT max(area) FROM (SELECT AREA OVER () AS area FROM DATES WHERE t BETWEEN '2025-03-30' AND '2025-03-31') w @ 23
+          """)
+  void aDateFromAnotherZoneWeighsItsStoredInstants(String query, String expected) {
+    for (String zone : List.of("UTC", "Europe/Paris", "America/New_York")) {
+      client.run("SET TIME ZONE '" + zone + "'");
+      aShownTimeWeighsItsStoredInstants(
+          query.replace(
+              "DATES", "(SELECT (LOCAL)::date AS t, avg(power) AS power FROM fleet GROUP BY 1) s"),
+          expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTC, 24", "Europe/Paris, 23"})
+  void aDateThatComesFromNoInstantLiesInTheSessionsZone(String zone, String hours) {
+    client.run("SET TIME ZONE '" + zone + "'");
     aShownTimeWeighsItsStoredInstants(
-        "SELECT AREA FROM (SELECT (LOCAL)::date AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE DAY",
-        "23");
+        "SELECT AREA FROM (VALUES (DATE '2025-03-29', 1), ('2025-04-01', 1)) v (t, power) WHERE DAY",
+        hours);
+  }
+
+  @Test
+  void datesOfSeveralZonesAreRefused() {
+    String days =
+        "SELECT (time AT TIME ZONE '%s')::date AS t, avg(power) AS power FROM fleet GROUP BY 1";
+    assertThat(
+            client.failure(
+                "SELECT integral(power, t) FROM (%s UNION ALL %s) u"
+                    .formatted(days.formatted("Europe/Paris"), days.formatted("Asia/Tokyo"))))
+        .hasMessageContaining("cannot undo a zone");
   }
 
   /** Each source hides a stretch of time, through which the last value before it would hold. */

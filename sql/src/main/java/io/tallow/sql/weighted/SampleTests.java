@@ -131,7 +131,7 @@ final class SampleTests {
   private static boolean isFirstForEachRow(Node.Top top) {
     return top.reach() == 1
         && top.partitionKeys() == 0
-        && Nodes.referenced(top).stream().anyMatch(each -> !WeighedRange.isMadeIn(top, each));
+        && Nodes.referenced(top).stream().anyMatch(each -> !Nodes.isMadeIn(top, each));
   }
 
   /**

@@ -62,6 +62,18 @@ record Shift(List<Call> steps) {
     return new Shift(Expressions.concat(steps, List.of(open)));
   }
 
+  /** A reading that is some days later. One that comes from no instant stays as it is. */
+  Shift byDays(Constant days) {
+    if (steps.isEmpty() || !days.hasValue()) {
+      return NONE;
+    }
+    long most = Long.MAX_VALUE / Timestamps.DAY;
+    Refusal.UNCLEAR_SHIFT.throwIf(days.asLong() > most || days.asLong() < -most);
+    ValueType type = ValueType.LOCAL_TIMESTAMP;
+    Constant length = Constant.of(ValueType.BIGINT, days.asLong() * Timestamps.DAY);
+    return then(new Call(Operation.ADD, List.of(Constant.nullOf(type), length), type));
+  }
+
   /** The same step, of another time. */
   static Call over(Expression time, Call step) {
     List<Expression> constants = step.arguments().subList(1, step.arguments().size());

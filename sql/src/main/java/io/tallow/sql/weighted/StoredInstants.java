@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.TimeGrain;
 import io.tallow.model.expression.ValueType;
@@ -12,7 +13,6 @@ import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Microseconds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
-import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.Reduction;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -112,7 +112,11 @@ record StoredInstants(ColumnIds ids) {
           ? traceColumn(rows, column)
           : Shown.plainly(rows, time);
     }
-    if (!(Shift.coreOf(time) instanceof Column)) {
+    Expression date = Midnights.dateOf(time);
+    if (date != null) {
+      return ofDate(rows, time, date);
+    }
+    if (!isColumnOrMidnight(Shift.coreOf(time))) {
       for (Expression part : Expressions.parts(time)) {
         if (isBucketOf(part, time)) {
           return ofBucket(rows, time, trace(rows, part).shift);
@@ -141,11 +145,66 @@ record StoredInstants(ColumnIds ids) {
   }
 
   private boolean isBucketOf(Expression part, Expression time) {
-    if (part.type() != time.type() || !(Shift.coreOf(part) instanceof Column)) {
+    if (part.type() != time.type() || !isColumnOrMidnight(Shift.coreOf(part))) {
       return false;
     }
     Column any = ids.next(part.type());
     return TimeGrain.isStartOfBucket(replaceParts(time, Map.of(part, any)), any);
+  }
+
+  private static boolean isColumnOrMidnight(Expression time) {
+    return time instanceof Column || Midnights.dateOf(time) != null;
+  }
+
+  /** A date is a bucket of the reading that it was cut from, whatever the session's zone. */
+  private Shown ofDate(Node rows, Expression midnight, Expression date) {
+    Shown day = ofBucket(rows, midnight, shiftOfDate(rows, date));
+    if (day.isPlain()) {
+      return day;
+    }
+    Expression shown = day.replace(midnight);
+    Map<Expression, Expression> replaced = new HashMap<>(day.replaced);
+    // A comparison with a time converts the date in a form that allows for any date.
+    replaced.put(Expression.Call.of(Operation.CAST, midnight.type(), date, Constant.TRUE), shown);
+    Node bounded = Nodes.mapExpressions(rows, each -> replaceParts(each, replaced));
+    replaced.put(date, Expression.Call.of(Operation.CAST, date.type(), shown));
+    return new Shown(bounded, day.instant, day.shift, replaced);
+  }
+
+  /** How the reading that a date was cut from shows its instant. */
+  private Shift shiftOfDate(Node rows, Expression date) {
+    if (date instanceof Column column) {
+      return agreed(
+          Nodes.definitionsOf(rows, column).stream()
+              .filter(each -> each.outputs().getFirst().type() == ValueType.DATE)
+              .map(each -> shiftOfDate(each.input(), each.outputs().getFirst()))
+              .toList());
+    }
+    if (!(date instanceof Expression.Call call)) {
+      return Shift.NONE;
+    }
+    if (call.operation() == Operation.CAST && call.argument(0).type().isTimestamp()) {
+      return trace(rows, call.argument(0)).shift;
+    }
+    List<Shift> inner =
+        call.arguments().stream()
+            .filter(each -> each.type() == ValueType.DATE)
+            .map(each -> shiftOfDate(rows, each))
+            .toList();
+    if (call.operation() == Operation.ADD_DAYS && call.argument(1) instanceof Constant days) {
+      return inner.getFirst().byDays(days);
+    }
+    Refusal.UNCLEAR_SHIFT.throwIf(!inner.stream().allMatch(Shift::isEven));
+    return Shift.NONE;
+  }
+
+  /** The shift of all branches. Even shifts that differ bring the branches' clocks into line. */
+  private static Shift agreed(List<Shift> shifts) {
+    if (shifts.stream().distinct().count() == 1) {
+      return shifts.getFirst();
+    }
+    Refusal.UNCLEAR_SHIFT.throwIf(!shifts.stream().allMatch(Shift::isEven));
+    return Shift.NONE;
   }
 
   /** The buckets stay those of the shown time, and each is weighed from its first instant. */
@@ -209,29 +268,18 @@ record StoredInstants(ColumnIds ids) {
                     : inner.replace(key));
     Map<Column, Reduction> reductions =
         Nodes.mapValues(group.reductions(), each -> Expressions.map(each, inner::replace));
+    // The subquery may give the stored time too, and the range may be written with that column.
     Column instant;
     if (keys.remove(time) != null) {
-      instant = columnFor(inner.instant, inner.instant.type(), keys);
+      instant = ids.columnFor(inner.instant, inner.instant.type(), keys);
     } else {
       Reduction moved = requireNonNull(reductions.remove(time));
       List<Expression> others = moved.inputs().subList(1, inputs.size());
       moved = moved.withInputs(Expressions.concat(List.of(inner.instant), others));
-      instant = columnFor(moved, moved.type(), reductions);
+      instant = ids.columnFor(moved, moved.type(), reductions);
     }
     return Shown.inPlaceOf(
         time, new Node.Group(inner.rows, keys, reductions), instant, inner.shift);
-  }
-
-  /** The subquery may give the stored time too, and the range may be written with that column. */
-  private <T> Column columnFor(T value, ValueType type, Map<Column, T> columns) {
-    for (var each : columns.entrySet()) {
-      if (each.getValue().equals(value)) {
-        return each.getKey();
-      }
-    }
-    Column added = ids.next(type);
-    columns.put(added, value);
-    return added;
   }
 
   private Shown ofUnion(Node.Union union, Column time) {
@@ -241,9 +289,7 @@ record StoredInstants(ColumnIds ids) {
             .map(branch -> trace(branch.input(), branch.outputs().get(position)))
             .toList();
     Shown first = all.getFirst();
-    if (first.isPlain() || all.stream().anyMatch(each -> !each.shift.equals(first.shift))) {
-      // Even shifts that differ bring the branches' clocks into line.
-      Refusal.UNCLEAR_SHIFT.throwIf(all.stream().anyMatch(each -> !each.shift.isEven()));
+    if (agreed(all.stream().map(Shown::shift).toList()).equals(Shift.NONE)) {
       return Shown.plainly(union, time);
     }
     Map<Column, List<Expression>> columns = new LinkedHashMap<>();
@@ -256,16 +302,9 @@ record StoredInstants(ColumnIds ids) {
     }
     columns.remove(time);
     Column instant =
-        columnFor(all.stream().map(Shown::instant).toList(), first.instant.type(), columns);
-    List<Projection> branches = new ArrayList<>();
-    for (Shown each : all) {
-      int branch = branches.size();
-      branches.add(
-          new Projection(
-              each.rows, columns.values().stream().map(values -> values.get(branch)).toList()));
-    }
-    return Shown.inPlaceOf(
-        time, new Node.Union(List.copyOf(columns.keySet()), branches), instant, first.shift);
+        ids.columnFor(all.stream().map(Shown::instant).toList(), first.instant.type(), columns);
+    Node rows = Node.Union.of(all.stream().map(Shown::rows).toList(), columns);
+    return Shown.inPlaceOf(time, rows, instant, first.shift);
   }
 
   private static Expression replaceParts(Expression whole, Map<Expression, Expression> parts) {

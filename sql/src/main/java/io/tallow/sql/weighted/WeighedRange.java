@@ -215,7 +215,7 @@ final class WeighedRange {
 
   private boolean runsAlone(Node subquery) {
     return Nodes.referenced(subquery).stream()
-        .noneMatch(read -> isMadeIn(rows, read) && !isMadeIn(subquery, read));
+        .noneMatch(read -> Nodes.isMadeIn(rows, read) && !Nodes.isMadeIn(subquery, read));
   }
 
   private List<Expression> withoutBounds(
@@ -249,7 +249,8 @@ final class WeighedRange {
   /** Gives none for a test that is no bound. */
   private List<Edge> edgesOf(Expression test, Expression time, Depth depth) {
     Comparison written = Comparison.of(test);
-    for (Comparison each : written == null ? List.<Comparison>of() : written.bothWays()) {
+    for (Comparison way : written == null ? List.<Comparison>of() : written.bothWays()) {
+      Comparison each = Midnights.bounding(way);
       // A joined table may turn out to have one row. If not, the planner refuses the range.
       boolean mayBeJoined = depth == Depth.OPEN && !each.isEquality();
       if (Expressions.reads(each.right(), column -> !isFixed(column, mayBeJoined))) {
@@ -275,7 +276,7 @@ final class WeighedRange {
   }
 
   private boolean isFixed(Column column, boolean mayBeJoined) {
-    return !isMadeIn(rows, column)
+    return !Nodes.isMadeIn(rows, column)
         || scalarWith(column) != null
         || (mayBeJoined && joined.stream().anyMatch(each -> Nodes.provides(each, column)));
   }
@@ -298,10 +299,6 @@ final class WeighedRange {
       return inner == null ? null : Shift.over(inner, step);
     }
     return null;
-  }
-
-  static boolean isMadeIn(Node tree, Column column) {
-    return Nodes.any(tree, step -> Nodes.provides(step, column));
   }
 
   private static boolean isOneRow(Node node) {

@@ -324,6 +324,8 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A time-weighted total changed with its zone or shift](a-total-in-another-zone.md) (`WeighingLawsTest`, `TimeWeightedTest`)
 - [A UNION lost the samples next to its range](a-union-lost-its-edge-samples.md) (`WeighingLawsTest`)
 - [A value held past its stale marker](a-value-held-past-its-stale-marker.md) (`StaleMarkersTest`, `ComputedMarkersTest`, `StaleMarkerVersionsTest`)
+- [Stale markers were lost behind a subquery](markers-lost-behind-a-subquery.md) (`ComputedMarkersTest`)
+- [A date as the time of a time-weighted aggregate](a-date-as-the-weighed-time.md) (`TimeWeightedTest`)
 - [One time-weighted aggregate excused another](one-aggregate-excused-another.md) (`TimeWeightedTest`)
 
 ## Nanoseconds over PostgreSQL
@@ -343,6 +345,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A correction took one event for another](a-correction-took-one-event-for-another.md) (`NanosecondsTest`, `MicrosecondModelTest`)
 - [Groups and sorts disagreed with comparisons of times](groups-and-sorts-disagreed-with-comparisons.md) (`MicrosecondKeysTest`, `NanosecondsTest`, `MicrosecondPlansTest`)
 - [Groups by the microsecond merged events](groups-by-the-microsecond-merged-events.md) (`NanosecondsTest`)
+- [A stored join to groups repeated rows](a-stored-join-repeated-rows.md) (`NanosecondsTest`)
 
 ## PostgreSQL clients
 

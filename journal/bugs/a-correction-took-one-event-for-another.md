@@ -17,5 +17,6 @@
 `AmbiguousTimes` now also covers times outside the key, and a row with two partners in a table without a time.
 
 **Tests.** `NanosecondsTest.aCorrectionNeverTakesOneEventForAnother` and `aCorrectionMatchesTwoTablesWithNanosecondsOnlyExactly` failed before. `MicrosecondModelTest` has the new rule.
+At first that model accepted either a refusal or the right result for some inexact joins. It now tracks which stored nanoseconds a source reads, and demands one outcome. It draws a source again if only a filter above a group, a union or a window removes all of them, since the planner is free to move that filter or not.
 
 **Cost.** A correction that compares two stored times scans those columns once more, under its own filters. If two have nanoseconds, the gateway also groups all its changes under both bindings.

@@ -15,9 +15,9 @@
 
 **Fix.** `StaleMarkers` gives those rows a reserved NaN, `Span.END`, after which no time counts. An older storage node would take it for a NaN, so this starts with cluster version 7.
 
-A second model-run test found that only bare columns were followed, so `value / 1000` in a union's branch lost the markers. They are now followed through arithmetic and comparisons with constants, and through `sum`, `avg`, `min` and `max`.
+A second model-run test found that only bare columns were followed, so `value / 1000` in a union's branch lost the markers. A list of the operations that keep nulls cured that case, and [a later fix](markers-lost-behind-a-subquery.md) replaced the list.
 
-**Limits.** A metric's table that is given a second field counts as any other table. Markers are still lost where a step such as a union mixes their nulls with others, as `value * capacity` or a branch from another kind of table does. That needs a column of its own for the marker.
+**Limits.** A metric's table that is given a second field counts as any other table.
 
 **Tests.** `StaleMarkersTest` and `ComputedMarkersTest`, which failed before, and `StaleMarkerVersionsTest`.
 

@@ -10,4 +10,4 @@
 
 **Tests.** `NanosecondsTest.aCopyWithoutDuplicatesKeepsEveryEvent` and `norTheEventsOfTwoSeries` failed before.
 
-**Open.** In such a query, a join to `GROUP BY time` still repeats rows where several series share a microsecond. That is the lesser harm, since the source stays whole.
+That left [a stored join to such groups](a-stored-join-repeated-rows.md) to repeat rows.

@@ -1,6 +1,7 @@
 package io.tallow.model;
 
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
@@ -9,7 +10,7 @@ import java.util.RandomAccess;
  * A table's columns, each shared with the equal ones of other tables. The type records that this
  * has been done, so that a copy of a schema with the same columns costs nothing for each column.
  */
-final class SharedColumns extends AbstractList<Column> implements RandomAccess {
+public final class SharedColumns extends AbstractList<Column> implements RandomAccess {
   private final Column[] columns;
 
   @SuppressWarnings("ReferenceEquality") // Reading a column that stays would miss the cache.
@@ -26,7 +27,7 @@ final class SharedColumns extends AbstractList<Column> implements RandomAccess {
     }
   }
 
-  static List<Column> of(List<Column> columns) {
+  public static List<Column> of(List<Column> columns) {
     return after(List.of(), columns);
   }
 
@@ -36,6 +37,18 @@ final class SharedColumns extends AbstractList<Column> implements RandomAccess {
         ? columns
         : new SharedColumns(
             columns, earlier instanceof SharedColumns shared ? shared.columns : new Column[0]);
+  }
+
+  /** Keeps so many of the earlier columns at the start and at the end, and puts others between. */
+  public static List<Column> spliced(
+      List<Column> earlier, int keptFirst, List<Column> between, int keptLast) {
+    if (between.isEmpty() && keptFirst + keptLast == earlier.size()) {
+      return of(earlier);
+    }
+    List<Column> columns = new ArrayList<>(earlier.subList(0, keptFirst));
+    columns.addAll(between);
+    columns.addAll(earlier.subList(earlier.size() - keptLast, earlier.size()));
+    return after(earlier, columns);
   }
 
   @Override

@@ -139,6 +139,12 @@ public record TableSchema(
     provisional = provisional != null && provisional.limit() == expiredBefore ? provisional : null;
   }
 
+  /** Every decoded schema is looked up, and a wide table's columns would take long to hash. */
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(id) + Long.hashCode(version);
+  }
+
   public TableDeclaration declaration() {
     return declared == null ? TableDeclaration.NONE : declared;
   }

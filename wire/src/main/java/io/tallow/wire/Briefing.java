@@ -3,6 +3,7 @@ package io.tallow.wire;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
+import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param flushed the log that no owner will replay again
  * @param hot null if it is as last time
+ * @param schema the version that the owner has been ordered, unless the heir has heard of any
+ * @param revision in its place, how that differs from the last one told, if it does
  */
-public record Briefing(long regionId, Flushed flushed, @Nullable Hot hot, List<Rows> rows) {
+public record Briefing(
+    long regionId,
+    Flushed flushed,
+    @Nullable Hot hot,
+    List<Rows> rows,
+    @Since(7) @Nullable TableSchema schema,
+    @Since(7) @Nullable TableRevision revision) {
+  public Briefing(long regionId, Flushed flushed, @Nullable Hot hot, List<Rows> rows) {
+    this(regionId, flushed, hot, rows, null, null);
+  }
+
+  public Briefing with(Hot parts) {
+    return new Briefing(regionId, flushed, parts, rows, schema, revision);
+  }
+
   /**
    * What a new owner would read first.
    *

@@ -84,10 +84,19 @@ public record RegionSpec(
   }
 
   public RegionSpec with(TableSchema table) {
+    return with(table, index);
+  }
+
+  /** Whether the two differ in nothing but their index. */
+  public boolean repeats(RegionSpec earlier) {
+    return with(schema, earlier.index).equals(earlier);
+  }
+
+  private RegionSpec with(TableSchema table, long asOf) {
     return new RegionSpec(
         regionId,
         epoch,
-        index,
+        asOf,
         goal,
         range,
         table,

@@ -27,17 +27,22 @@ public sealed interface StorageRequest<R> extends Request<R> {
    *
    * @param log where the lease's own log lies, for heirs to read
    * @param revisions for these tables, the specs hold only the revision's outline
+   * @param awaited regions whose orders the node has and which are the same still. It only reports
+   *     on those.
+   * @param compact whether the message is encoded without repeats of nodes and columns
    */
   record ApplyRegions(
       long lease,
       List<RegionSpec> specs,
       List<Closure> closures,
       List<Segment> log,
-      @Since(3) @Nullable List<TableRevision> revisions)
+      @Since(3) @Nullable List<TableRevision> revisions,
+      @Since(7) @Nullable List<Long> awaited,
+      @Since(7) boolean compact)
       implements StorageRequest<Applied> {
     public ApplyRegions(
         long lease, List<RegionSpec> specs, List<Closure> closures, List<Segment> log) {
-      this(lease, specs, closures, log, null);
+      this(lease, specs, closures, log, null, null, false);
     }
 
     /** Gives each table these columns, by its id. A table's specs still share one schema. */
@@ -51,13 +56,13 @@ public sealed interface StorageRequest<R> extends Request<R> {
                     spec.schema().id(),
                     id -> spec.schema().withColumns(Objects.requireNonNull(columns.get(id))))));
       }
-      return new ApplyRegions(lease, changed, closures, log, revisions);
+      return new ApplyRegions(lease, changed, closures, log, revisions, awaited, compact);
     }
 
     /**
-     * The specs with their whole schemas. {@code held} gives a region's last, by its id. A spec is
-     * left out if that is not the one that its revision needs. It then goes unanswered, and comes
-     * again whole.
+     * The specs with their whole schemas. {@code held} gives the one that the node has for a
+     * region, as its owner or heir. A spec is left out if that is not the one that its revision
+     * needs. It then goes unanswered, and comes again whole.
      */
     public List<RegionSpec> wholeSpecs(LongFunction<@Nullable TableSchema> held) {
       if (revisions == null) {
@@ -69,7 +74,7 @@ public sealed interface StorageRequest<R> extends Request<R> {
       List<RegionSpec> whole = new ArrayList<>();
       for (RegionSpec spec : specs) {
         TableRevision revision = byTable.get(spec.schema().id());
-        TableSchema known = held.apply(spec.regionId());
+        TableSchema known = revision == null ? null : held.apply(spec.regionId());
         if (revision == null) {
           whole.add(spec);
         } else if (known != null && revision.appliesTo(known)) {
@@ -99,7 +104,7 @@ public sealed interface StorageRequest<R> extends Request<R> {
     }
   }
 
-  /** The regions whose hot parts the heir does not know. */
+  /** The regions whose hot parts or schema the heir does not know. */
   record Briefed(List<Long> unknown) {}
 
   /** As of {@code index}, the region is not this lease's: it was dropped, split or moved away. */

@@ -1,8 +1,8 @@
 package io.tallow.wire;
 
 import io.tallow.model.Column;
+import io.tallow.model.SharedColumns;
 import io.tallow.model.TableSchema;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -45,10 +45,7 @@ public record TableRevision(long baseVersion, TableSchema outline, int keptFirst
       throw new IllegalStateException(
           "table %d is at version %d, not %d".formatted(known.id(), known.version(), baseVersion));
     }
-    List<Column> earlier = known.columns();
-    List<Column> columns = new ArrayList<>(earlier.subList(0, keptFirst));
-    columns.addAll(outline.columns());
-    columns.addAll(earlier.subList(earlier.size() - keptLast, earlier.size()));
-    return outline.withColumns(columns);
+    return outline.withColumns(
+        SharedColumns.spliced(known.columns(), keptFirst, outline.columns(), keptLast));
   }
 }

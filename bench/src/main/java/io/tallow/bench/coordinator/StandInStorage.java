@@ -170,7 +170,8 @@ final class StandInStorage extends StandIn {
 
   /**
    * Like a real node, it ignores a revision of a version that it lacks (S2). It does not apply the
-   * others, since a few cores cannot do that for thousands of nodes.
+   * others, since a few cores cannot do that for thousands of nodes. As an heir it counts as
+   * briefed.
    */
   private boolean canComplete(RegionSpec spec, @Nullable List<TableRevision> revisions) {
     Held held = regions.get(spec.regionId());
@@ -178,7 +179,7 @@ final class StandInStorage extends StandIn {
         || revisions.stream()
             .filter(revision -> revision.outline().id() == spec.schema().id())
             .allMatch(revision ->
-                held != null && held.spec().schema().version() >= revision.baseVersion());
+                held == null || held.spec().schema().version() >= revision.baseVersion());
   }
 
   private void noteMark(RegionSpec spec) {

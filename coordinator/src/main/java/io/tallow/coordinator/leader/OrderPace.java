@@ -5,6 +5,7 @@ import io.tallow.wire.Address;
 import io.tallow.wire.PeerRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -17,7 +18,9 @@ import java.util.function.Supplier;
  * halves it. A trickle fills no volley, and so costs no ping.
  */
 final class OrderPace {
-  private static final long FIRST_BYTES = 64 << 10;
+  /** A link of 2 Mbit/s carries it in a quarter of a second. */
+  static final long FIRST_BYTES = 64 << 10;
+
   private static final long FEWEST_BYTES = 16 << 10;
   private static final long MOST_BYTES = 8 << 20;
 
@@ -34,9 +37,10 @@ final class OrderPace {
 
   private final Term term;
   private final Supplier<List<Address>> ends;
+  private final LongSupplier firstBytes;
   private final long lateTicks;
   private final Runnable onRoom;
-  private long volleyBytes = FIRST_BYTES;
+  private long volleyBytes;
   private long sentBytes;
   private long volleyBegan;
   private long receiptAt;
@@ -47,12 +51,20 @@ final class OrderPace {
    * Paces one path.
    *
    * @param ends the nodes at its far end, any of which may give the receipt
+   * @param firstBytes the volley that the path is trusted with while nothing is known of it
    * @param late by how much orders may delay other messages on it
    */
-  OrderPace(Term term, Supplier<List<Address>> ends, Duration late, Runnable onRoom) {
+  OrderPace(
+      Term term,
+      Supplier<List<Address>> ends,
+      LongSupplier firstBytes,
+      Duration late,
+      Runnable onRoom) {
     this.term = term;
     this.ends = ends;
+    this.firstBytes = firstBytes;
     this.onRoom = onRoom;
+    volleyBytes = firstBytes.getAsLong();
     lateTicks = late.dividedBy(TICK);
     quickestTicks = lateTicks;
     volleyBegan = term.nanoTime();
@@ -68,7 +80,7 @@ final class OrderPace {
     if (now - volleyBegan > VOLLEY_NANOS) {
       volleyBegan = now;
       sentBytes = 0;
-      volleyBytes = now - receiptAt > MEMORY_NANOS ? FIRST_BYTES : volleyBytes;
+      volleyBytes = now - receiptAt > MEMORY_NANOS ? firstBytes.getAsLong() : volleyBytes;
     }
     return volleyBytes - sentBytes;
   }

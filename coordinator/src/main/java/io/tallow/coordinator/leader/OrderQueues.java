@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -31,12 +32,24 @@ final class OrderQueues {
   /** An owner may be busy, and only its own probes wait behind its orders. */
   private static final Duration LATE_AT_OWNER = Duration.ofMillis(300);
 
+  /**
+   * A larger cluster's leader has a faster link, or it could not even lead in calm. On 480 hosts it
+   * then moved about this much a second for each storage node.
+   */
+  private static final long FIRST_BYTES_A_NODE = 4 << 10;
+
   private final class Owner {
     final Deque<Waiting> waiting = new ArrayDeque<>();
     final OrderPace pace;
 
     Owner(Address address) {
-      pace = new OrderPace(term, () -> List.of(address), LATE_AT_OWNER, () -> offer(this));
+      pace =
+          new OrderPace(
+              term,
+              () -> List.of(address),
+              () -> OrderPace.FIRST_BYTES,
+              LATE_AT_OWNER,
+              () -> offer(this));
     }
   }
 
@@ -48,11 +61,23 @@ final class OrderQueues {
   private final SequencedSet<Owner> turns = new LinkedHashSet<>();
 
   /** The followers have little to do, so their receipts are late only if the link is full. */
-  OrderQueues(Term term, Supplier<List<Address>> followers, Runnable onVolley) {
+  OrderQueues(
+      Term term, Supplier<List<Address>> followers, IntSupplier storageNodes, Runnable onVolley) {
     this.onVolley = onVolley;
     this.term = term;
-    ownLink = new OrderPace(term, followers, LATE_ON_OWN_LINK, this::send);
+    ownLink =
+        new OrderPace(
+            term,
+            followers,
+            () -> firstVolley(storageNodes.getAsInt()),
+            LATE_ON_OWN_LINK,
+            this::send);
     window = new OrderWindow(term, this::send);
+  }
+
+  private static long firstVolley(int storageNodes) {
+    return Math.clamp(
+        FIRST_BYTES_A_NODE * storageNodes, OrderPace.FIRST_BYTES, OrderWindow.LEAST_BYTES);
   }
 
   int countOwnersWaiting() {

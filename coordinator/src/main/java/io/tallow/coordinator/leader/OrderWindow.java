@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
  * connection.
  */
 final class OrderWindow {
-  private static final long LEAST_BYTES = 2 << 20;
+  static final long LEAST_BYTES = 2 << 20;
 
   /** So few calls cannot starve each other, and each owner's own pace bounds them. */
   private static final int FEW_CALLS = 16;

@@ -11,30 +11,24 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.Backoff;
-import io.tallow.model.Column;
-import io.tallow.model.TableSchema;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
-import io.tallow.wire.TableRevision;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,11 +51,6 @@ final class Reconciler {
   /** A late answer is dropped, so a time-out that stayed too short would never be met. */
   private static final Backoff TIMEOUTS = Backoff.doubling(CALL_TIMEOUT, DEADLINE);
 
-  /** About what a region's orders take without their columns, and a column without its name. */
-  private static final int SPEC_BYTES = 256;
-
-  private static final long COLUMN_BYTES = 16;
-
   private static final int FEW_OWNERS = 128;
 
   /** Keeps a message small, and lets a node start on the first regions while it reads the rest. */
@@ -75,27 +64,8 @@ final class Reconciler {
    */
   private static final int REPEATS_PERCENT = 20;
 
-  /** For which regions an owner is taken to have the schema, or the one before. */
-  private enum Known {
-    NONE,
-    CONFIRMED,
-    ALL;
-
-    /** An owner leaves a region out of its answer if it lacks what a revision builds on. */
-    Known after(StorageRequest.ApplyRegions orders, StorageRequest.@Nullable Applied reply) {
-      if (reply == null) {
-        return this == NONE ? CONFIRMED : this;
-      }
-      Set<Long> held =
-          reply.regions().stream()
-              .filter(status ->
-                  status.state() == StorageRequest.RegionState.OPENING
-                      || status.state() == StorageRequest.RegionState.SERVING)
-              .map(StorageRequest.RegionStatus::regionId)
-              .collect(Collectors.toSet());
-      return orders.specs().stream().allMatch(spec -> held.contains(spec.regionId())) ? ALL : NONE;
-    }
-  }
+  /** While more regions' orders are under way, confirmations share an entry every 0.1 s. */
+  private static final int FEW_REGIONS = 128;
 
   /**
    * What earlier calls about the same regions have shown.
@@ -104,12 +74,15 @@ final class Reconciler {
    * @param timeouts how many of those calls have timed out
    * @param isFirst whether there were none. Only such a call may go through a deputy.
    */
-  private record Attempt(Known known, long since, int timeouts, boolean isFirst) {
+  private record Attempt(OwnerKnowledge known, long since, int timeouts, boolean isFirst) {
     /** A wait for the leader's own loop or link must not count against the owner. */
     Attempt delayedBy(long nanos) {
       return new Attempt(known, since + nanos, timeouts, isFirst);
     }
   }
+
+  /** What one call stood for, as of an index. */
+  private record Sent(Lease lease, long index, List<RegionSpec> specs, boolean hasClosures) {}
 
   /** The regions of one lease whose orders wait for their turn. */
   private final class Due implements OrderQueues.Waiting {
@@ -128,46 +101,29 @@ final class Reconciler {
 
     @Override
     public long sendSome(long room) {
-      List<Region> regions = new ArrayList<>();
-      Set<Long> sentWhole = new HashSet<>();
       Lease lease = committed.leases().findLive(leaseId);
+      if (lease == null) {
+        regionIds.clear();
+        return 0;
+      }
       OrderRoutes.Route route =
-          lease == null || !attempt.isFirst()
-              ? null
-              : routes.to(committed.node(lease.node().name()));
-      long columns = 0;
-      long bytes = 0;
-      while (!isSent() && regions.size() < SPECS_PER_CALL && columns < COLUMNS_PER_CALL) {
+          attempt.isFirst() ? routes.to(committed.node(lease.node().name())) : null;
+      var draft =
+          new OrderDraft(committed, workspace.context().stalledOpenings(), attempt.known(), route);
+      while (!isSent() && !draft.isFull()) {
         Region region = committed.regions().find(regionIds.element());
         if (region != null && region.lease() == leaseId && needsOrders(region)) {
           // A message holds each schema once, so the table's other regions had better go along.
-          if (bytes >= room && !sentWhole.contains(region.tableId())) {
+          if (draft.bytes() >= room && !draft.hasWholeSchemaOf(region)) {
             break;
           }
-          TableSchema table = committed.catalog().table(region.tableId()).schema();
-          List<Column> ofTable = table.columns();
-          regions.add(region);
-          columns += ofTable.size();
-          bytes += SPEC_BYTES;
-          if (!hasSchema(region, attempt.known())
-              && sentWhole.add(region.tableId())
-              && (route == null || !route.has(table))) {
-            bytes +=
-                ofTable.stream().mapToLong(column -> COLUMN_BYTES + column.name().length()).sum();
-          }
+          draft.add(region);
         }
         regionIds.remove();
       }
-      boolean hasLeft =
-          send(
-              leaseId,
-              regions,
-              withClosures,
-              attempt.delayedBy(term.nanoTime() - queuedAt),
-              route,
-              bytes);
+      send(lease, draft, withClosures, attempt.delayedBy(term.nanoTime() - queuedAt), route);
       withClosures = false;
-      return hasLeft ? bytes : 0;
+      return draft.bytes();
     }
 
     @Override
@@ -196,7 +152,12 @@ final class Reconciler {
     tables = new TableRounds(workspace, membership.deputies());
     repeats = new LoopShare(term, () -> REPEATS_PERCENT);
     committed = workspace.committed().cluster();
-    queues = new OrderQueues(term, this::followers, workspace.liveness()::ordersFillLink);
+    queues =
+        new OrderQueues(
+            term,
+            this::followers,
+            () -> committed.nodes(Role.STORAGE).size(),
+            workspace.liveness()::ordersFillLink);
     routes = new OrderRoutes(term, membership.deputies(), this::isFlood);
   }
 
@@ -246,7 +207,7 @@ final class Reconciler {
       }
     }
     changed.clear();
-    var first = new Attempt(Known.CONFIRMED, term.nanoTime(), 0, true);
+    var first = new Attempt(OwnerKnowledge.UNTRIED, term.nanoTime(), 0, true);
     due.forEach((lease, regions) -> enqueue(lease, regions, true, first));
     tables.sendOrders();
   }
@@ -263,88 +224,63 @@ final class Reconciler {
     }
   }
 
-  private static boolean hasSchema(Region region, Known known) {
-    return known == Known.ALL || (known == Known.CONFIRMED && region.tenure().confirmedAt() != 0);
-  }
-
-  /** By table. */
-  private Map<Long, TableRevision> revisionsFor(List<Region> regions, Known known) {
-
-    Map<Long, TableRevision> revisions = new TreeMap<>();
-    regions.forEach(region ->
-        revisions.computeIfAbsent(region.tableId(), committed.catalog()::revisionForOwners));
-    regions.stream()
-        .filter(region -> !hasSchema(region, known))
-        .forEach(region -> revisions.remove(region.tableId()));
-    return revisions;
-  }
-
-  /** Gives false if nothing was left to send. */
-  private boolean send(
-      long leaseId,
-      List<Region> regions,
+  private void send(
+      Lease lease,
+      OrderDraft draft,
       boolean withClosures,
       Attempt attempt,
-      OrderRoutes.@Nullable Route route,
-      long bytes) {
-    Known known = attempt.known();
-    Lease lease = committed.leases().findLive(leaseId);
+      OrderRoutes.@Nullable Route route) {
     long index = committed.index();
     List<StorageRequest.Closure> closures =
-        committed.leases().closuresOf(withClosures ? leaseId : 0).stream()
+        committed.leases().closuresOf(withClosures ? lease.id() : 0).stream()
             .map(closure -> new StorageRequest.Closure(closure.regionId(), index))
             .toList();
-    if (lease == null || (regions.isEmpty() && closures.isEmpty())) {
-      return false;
+    var sent = new Sent(lease, index, draft.meaning(), !closures.isEmpty());
+    if (sent.specs().isEmpty() && !sent.hasClosures()) {
+      return;
     }
-    regions.forEach(region -> sentAt.put(region.id(), index));
-    if (!closures.isEmpty()) {
-      sentAt.put(leaseId, index);
+    sent.specs().forEach(spec -> sentAt.put(spec.regionId(), index));
+    if (sent.hasClosures()) {
+      sentAt.put(lease.id(), index);
     }
-    Map<Long, TableRevision> revisions =
-        known != Known.NONE ? revisionsFor(regions, known) : Map.of();
-    List<RegionSpec> specs = new ArrayList<>(regions.size());
-    for (Region region : regions) {
-      TableRevision revision = revisions.get(region.tableId());
-      RegionSpec spec = committed.spec(region);
-      specs.add(revision == null ? spec : spec.with(revision.outline()));
-    }
-    var orders =
-        new StorageRequest.ApplyRegions(
-            leaseId,
-            specs,
-            closures,
-            lease.segments(),
-            revisions.isEmpty() ? null : List.copyOf(revisions.values()));
+    StorageRequest.ApplyRegions orders = draft.message(lease, closures);
+    boolean hasRevisions = orders.revisions() != null;
     call(
         committed.node(lease.node().name()),
         orders,
-        revisions.isEmpty() ? route : null,
-        bytes,
+        hasRevisions ? null : route,
+        draft.bytes(),
         timeoutOf(attempt, lease),
-        (reply, failure) -> {
-          if (reply != null) {
-            confirm(orders, index, reply);
-          }
-          if (reply != null && orders.specs().stream().noneMatch(spec -> isOpen(spec, index))) {
-            followUp(lease, orders, index, true, attempt);
-          } else {
-            // A silent owner would get its orders that much later once it is back.
-            boolean timedOut =
-                failure instanceof CallFailure call
-                    && call.kind() == CallFailure.Kind.TIMED_OUT
-                    && (workspace.liveness().isUp(lease.node().name()) || isBehind(lease));
-            var next =
-                new Attempt(
-                    known.after(orders, reply),
-                    attempt.since(),
-                    attempt.timeouts() + (timedOut ? 1 : 0),
-                    false);
-            repeatLater(queuedFor ->
-                followUp(lease, orders, index, reply != null, next.delayedBy(queuedFor)));
-          }
-        });
-    return true;
+        (reply, failure) -> ended(sent, attempt, hasRevisions, reply, failure));
+  }
+
+  private void ended(
+      Sent sent,
+      Attempt attempt,
+      boolean hadRevisions,
+      StorageRequest.@Nullable Applied reply,
+      @Nullable Throwable failure) {
+    Lease lease = sent.lease();
+    if (reply != null) {
+      confirm(sent, reply);
+      if (sent.specs().stream().noneMatch(spec -> isOpen(spec, sent.index()))) {
+        followUp(sent, true, attempt);
+        return;
+      }
+    }
+    // A silent owner would get its orders that much later once it is back.
+    boolean timedOut =
+        failure instanceof CallFailure call
+            && call.kind() == CallFailure.Kind.TIMED_OUT
+            && (workspace.liveness().isUp(lease.node().name()) || isBehind(lease));
+    OwnerKnowledge known = attempt.known().after(sent.specs(), reply);
+    var next = new Attempt(known, attempt.since(), attempt.timeouts() + (timedOut ? 1 : 0), false);
+    if (attempt.isFirst() && hadRevisions && !known.lacking().isEmpty()) {
+      // This is no repeat: a failover waits for those schemas.
+      followUp(sent, true, next);
+    } else {
+      repeatLater(queuedFor -> followUp(sent, reply != null, next.delayedBy(queuedFor)));
+    }
   }
 
   private void call(
@@ -402,28 +338,29 @@ final class Reconciler {
         });
   }
 
-  private void confirm(
-      StorageRequest.ApplyRegions orders, long index, StorageRequest.Applied reply) {
+  private void confirm(Sent sent, StorageRequest.Applied reply) {
     ClusterState state = workspace.state();
+    boolean areManyUnderWay = sentAt.size() - sent.specs().size() > FEW_REGIONS;
     for (StorageRequest.RegionStatus status : reply.regions()) {
       Region region = state.regions().find(status.regionId());
-      if (region == null || region.lease() != orders.lease()) {
+      if (region == null || region.lease() != sent.lease().id()) {
         continue;
       }
       if (region.tenure().confirmedAt() == 0) {
         workspace.context().stalledOpenings().note(region, status);
       }
       if (settles(region.tenure(), status)) {
-        // An opening ends a failover, and a successor waits for a release.
-        if (region.tenure().confirmedAt() == 0 || region.tenure().isPromised()) {
+        // The last opening ends a failover, and a successor waits for a release.
+        if ((region.tenure().confirmedAt() == 0 && !areManyUnderWay)
+            || region.tenure().isPromised()) {
           workspace.change(new Change.RegionConfirmed(status));
         } else {
           workspace.changeAtLeisure(new Change.RegionConfirmed(status));
         }
       }
     }
-    for (Leases.Closure closure : state.leases().closuresOf(orders.lease())) {
-      if (!orders.closures().isEmpty() && closure.index() <= index) {
+    for (Leases.Closure closure : state.leases().closuresOf(sent.lease().id())) {
+      if (sent.hasClosures() && closure.index() <= sent.index()) {
         workspace.changeAtLeisure(new Change.ClosureConfirmed(closure.lease(), closure.regionId()));
       }
     }
@@ -443,14 +380,11 @@ final class Reconciler {
   }
 
   /** Sends afresh whatever is still unconfirmed, unless newer orders are already on their way. */
-  private void followUp(
-      Lease lease,
-      StorageRequest.ApplyRegions orders,
-      long index,
-      boolean answered,
-      Attempt attempt) {
+  private void followUp(Sent sent, boolean answered, Attempt attempt) {
+    Lease lease = sent.lease();
+    long index = sent.index();
     List<Region> open = new ArrayList<>();
-    for (RegionSpec spec : orders.specs()) {
+    for (RegionSpec spec : sent.specs()) {
       if (sentAt.remove(spec.regionId(), index) && isOpen(spec, index)) {
         Region region = committed.regions().find(spec.regionId());
         if (region != null && region.lease() == lease.id()) {
@@ -458,8 +392,7 @@ final class Reconciler {
         }
       }
     }
-    boolean closuresOpen =
-        !orders.closures().isEmpty() && sentAt.remove(lease.id(), index) && !answered;
+    boolean closuresOpen = sent.hasClosures() && sentAt.remove(lease.id(), index) && !answered;
     boolean releasing = open.stream().anyMatch(r -> r.tenure().goal() == RegionSpec.Goal.RELEASE);
     long since = (answered && !releasing) || isExcused(lease) ? term.nanoTime() : attempt.since();
     // An order that the full link held up gets the usual time after that has ended.

@@ -44,6 +44,12 @@ public final class StalledOpenings {
     reports.remove(regionId);
   }
 
+  /** Whether its present owner has said that it is opening it, stalled or not. */
+  public boolean hasBegun(Region region) {
+    Report report = reports.get(region.id());
+    return report != null && report.epoch == region.epoch();
+  }
+
   public boolean isStalled(Region region) {
     Report report = reports.get(region.id());
     return report != null

@@ -129,6 +129,12 @@ public final class Catalog {
         : last;
   }
 
+  /** The same for an heir, which may be a version behind even while the next change is marked. */
+  public TableRevision revisionForHeirs(long tableId) {
+    TableRevision last = lastRevision(tableId);
+    return last == null ? TableRevision.none(table(tableId).schema()) : last;
+  }
+
   public Collection<Token> tokens() {
     return Collections.unmodifiableCollection(tokens.values());
   }

@@ -72,8 +72,7 @@ public record Region(
 
   /** The region under its next owner, if this one's log ends at {@code logEnd}. */
   Region handedOver(Lease owner, long logEnd, long newLease, long index) {
-    return with(contentsLeftBy(owner, logEnd))
-        .with(Tenure.begin(newLease, tenure.nextEpoch(), index));
+    return with(contentsLeftBy(owner, logEnd)).with(tenure.passedTo(newLease, index));
   }
 
   /** What a child of a lost split must replay. Its last span ends where the owner's log will. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param skippedEpochs how many the next tenure leaves out, since lost changes may have used them
  * @param successor the lease that the region is promised to, or 0. It may be serving already (S8).
  * @param children the hidden regions that take its place once it is released. Each has a successor.
+ * @param wasHeir whether the owner was the heir of the one before, and so should have the schema
  */
 public record Tenure(
     long lease,
@@ -27,7 +28,8 @@ public record Tenure(
     long heir,
     @Since(4) long skippedEpochs,
     @Since(5) long successor,
-    @Since(5) @Nullable List<Long> children) {
+    @Since(5) @Nullable List<Long> children,
+    @Since(value = 7, hint = true) boolean wasHeir) {
   /**
    * The lease of a hidden region while a split or a restore fills its folder, or it is kept for
    * UNDROP.
@@ -42,7 +44,15 @@ public record Tenure(
   }
 
   static Tenure begin(long lease, long epoch, long index) {
-    return new Tenure(lease, epoch, RegionSpec.Goal.SERVE, index, 0, null, 0, 0, 0, null);
+    return begin(lease, epoch, index, false);
+  }
+
+  private static Tenure begin(long lease, long epoch, long index, boolean wasHeir) {
+    return new Tenure(lease, epoch, RegionSpec.Goal.SERVE, index, 0, null, 0, 0, 0, null, wasHeir);
+  }
+
+  Tenure passedTo(long newLease, long index) {
+    return begin(newLease, nextEpoch(), index, heir != 0 && heir == newLease);
   }
 
   long nextEpoch() {
@@ -77,7 +87,8 @@ public record Tenure(
         heir,
         skippedEpochs,
         successor,
-        children);
+        children,
+        wasHeir);
   }
 
   Tenure promisedTo(long next) {
@@ -91,7 +102,8 @@ public record Tenure(
         heir,
         skippedEpochs,
         next,
-        children);
+        children,
+        wasHeir);
   }
 
   Tenure splittingInto(@Nullable List<Long> regionIds) {
@@ -105,7 +117,8 @@ public record Tenure(
         heir,
         skippedEpochs,
         successor,
-        regionIds);
+        regionIds,
+        wasHeir);
   }
 
   Tenure naming(long newHeir) {
@@ -119,12 +132,23 @@ public record Tenure(
         newHeir,
         skippedEpochs,
         successor,
-        children);
+        children,
+        wasHeir);
   }
 
   Tenure skipping(long epochs) {
     return new Tenure(
-        lease, epoch, goal, changedAt, confirmedAt, releasedAt, heir, epochs, successor, children);
+        lease,
+        epoch,
+        goal,
+        changedAt,
+        confirmedAt,
+        releasedAt,
+        heir,
+        epochs,
+        successor,
+        children,
+        wasHeir);
   }
 
   Tenure confirm(StorageRequest.RegionStatus status) {
@@ -139,6 +163,7 @@ public record Tenure(
         heir,
         skippedEpochs,
         successor,
-        children);
+        children,
+        wasHeir);
   }
 }

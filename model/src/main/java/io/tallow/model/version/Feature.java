@@ -41,6 +41,9 @@ public enum Feature {
   /** Time-weighted aggregates end a series at Prometheus's stale marker. */
   SERIES_ENDS(7),
 
+  /** Owners tell their heirs their schemas, and orders leave out what their receiver has. */
+  SHORT_ORDERS(7),
+
   /** The catalog holds alerts. */
   ALERTS(6),
 

@@ -4,8 +4,11 @@ import static io.tallow.storage.config.StorageConfig.BYTES_PER_REGION;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.ObjectPart;
+import io.tallow.model.TableSchema;
 import io.tallow.wire.Briefing;
+import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.LogSpan;
+import io.tallow.wire.TableRevision;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,7 +53,9 @@ final class Inheritance {
   private long followersGivenUp;
 
   private @Nullable Follower follower;
-  private long followerBytes;
+  private @Nullable TableSchema schema;
+  private long schemaBytes;
+  private long chargedBytes;
 
   Inheritance(long regionId, Allowance memory) {
     this.regionId = regionId;
@@ -60,6 +65,30 @@ final class Inheritance {
 
   Briefing.@Nullable Hot hot() {
     return hot;
+  }
+
+  @Nullable TableSchema schema() {
+    return schema;
+  }
+
+  /** Gives false if the briefing builds on a version that is not here. */
+  boolean learnSchema(Briefing briefing) {
+    TableRevision revision = briefing.revision();
+    if (briefing.schema() != null) {
+      keep(briefing.schema());
+    } else if (revision != null) {
+      if (schema == null || !revision.appliesTo(schema)) {
+        return false;
+      }
+      keep(revision.applyTo(schema));
+    }
+    return true;
+  }
+
+  private void keep(@Nullable TableSchema version) {
+    schema = version;
+    schemaBytes = version == null ? 0 : CatalogBytes.of(version);
+    charge();
   }
 
   void want(Briefing.Hot newer) {
@@ -139,7 +168,7 @@ final class Inheritance {
                 .filter(Inheritance::isReadByOpening)
                 .toList()
                 .forEach(this::drop);
-            chargeFollower();
+            charge();
           } else {
             opened.close();
           }
@@ -160,13 +189,14 @@ final class Inheritance {
       hasTriedOpening = true;
       throw halfApplied;
     }
-    chargeFollower();
+    charge();
   }
 
-  private void chargeFollower() {
-    long bytes = follower == null ? 0 : BYTES_PER_REGION + follower.heapBytes();
-    memory.charge(bytes - followerBytes);
-    followerBytes = bytes;
+  /** An open region is charged as an owner's is, which allows for its schema. */
+  private void charge() {
+    long bytes = follower == null ? schemaBytes : BYTES_PER_REGION + follower.heapBytes();
+    memory.charge(bytes - chargedBytes);
+    chargedBytes = bytes;
   }
 
   @Nullable Follower takeFollower() {
@@ -174,7 +204,7 @@ final class Inheritance {
     follower = null;
     hasTriedOpening = false;
     followersGivenUp++;
-    chargeFollower();
+    charge();
     return taken;
   }
 
@@ -250,6 +280,7 @@ final class Inheritance {
     missing.clear();
     closeFollower();
     hot = null;
+    keep(null);
   }
 
   void clear() {

@@ -3,6 +3,7 @@ package io.tallow.storage.heir;
 import io.tallow.disk.ObjectStore;
 import io.tallow.disk.SharedLog;
 import io.tallow.model.ObjectPart;
+import io.tallow.model.TableSchema;
 import io.tallow.wire.Briefing;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.Metric;
@@ -69,7 +70,8 @@ public final class Inheritances {
       inheritance.log.drop(briefing.flushed()::covers);
       if (briefing.hot() != null) {
         inheritance.want(briefing.hot());
-      } else if (inheritance.hot() == null) {
+      }
+      if (!inheritance.learnSchema(briefing) || inheritance.hot() == null) {
         unknown.add(briefing.regionId());
       }
       if (request.urgent()) {
@@ -89,6 +91,12 @@ public final class Inheritances {
     inheritance.briefedAt = loop.nanoTime();
     byRegion.putLast(regionId, inheritance);
     return inheritance;
+  }
+
+  /** The version of its table that the region's owner last told of. It may be outdated. */
+  public @Nullable TableSchema schemaOf(long regionId) {
+    Inheritance inheritance = byRegion.get(regionId);
+    return inheritance == null ? null : inheritance.schema();
   }
 
   /** Hands over the open region, if there is one. The caller must close it. */

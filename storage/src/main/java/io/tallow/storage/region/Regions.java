@@ -126,10 +126,18 @@ public final class Regions {
       close(closure);
       named.add(closure.regionId());
     }
-    for (RegionSpec spec : command.wholeSpecs(this::orderedSchema)) {
+    List<RegionSpec> specs = command.wholeSpecs(this::knownSchema);
+    for (RegionSpec spec : specs) {
       adopt(spec);
       named.add(spec.regionId());
-      Region region = held.get(spec.regionId());
+    }
+    named.addAll(Objects.requireNonNullElse(command.awaited(), List.of()));
+    if (specs.size() < command.specs().size()) {
+      // The regions that were left out cannot open until the leader has heard of that.
+      return CompletableFuture.completedFuture(report(named));
+    }
+    for (long id : named) {
+      Region region = held.get(id);
       if (region != null && !region.settled().isDone()) {
         settling.add(region.settled());
       }
@@ -154,8 +162,11 @@ public final class Regions {
         awaited.add(region.earlierWrites());
       }
     }
-    return within(COMMAND_WAIT, awaited)
-        .thenApply(_ -> new Applied(named.stream().flatMap(this::status).toList()));
+    return within(COMMAND_WAIT, awaited).thenApply(_ -> report(named));
+  }
+
+  private Applied report(List<Long> regionIds) {
+    return new Applied(regionIds.stream().flatMap(this::status).toList());
   }
 
   private @Nullable RegionSpec lastSpec(long regionId) {
@@ -169,9 +180,9 @@ public final class Regions {
     dropped.forEach(this::close);
   }
 
-  private @Nullable TableSchema orderedSchema(long regionId) {
+  private @Nullable TableSchema knownSchema(long regionId) {
     Region region = held.get(regionId);
-    return region == null ? null : region.spec().schema();
+    return region == null ? services.inheritances().schemaOf(regionId) : region.spec().schema();
   }
 
   private boolean isOutdated(long regionId, long index) {

@@ -3,6 +3,8 @@ package io.tallow.storage.upkeep;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ObjectName;
+import io.tallow.model.TableSchema;
+import io.tallow.model.version.Feature;
 import io.tallow.storage.region.LogPosition;
 import io.tallow.storage.region.LogTail;
 import io.tallow.storage.region.Region;
@@ -13,6 +15,7 @@ import io.tallow.wire.LogSpan;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Segment;
+import io.tallow.wire.TableRevision;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,6 +36,9 @@ final class HeirProgress {
 
   /** What the list of hot parts depends on. Null while the heir is not known to have one. */
   private @Nullable Basis told;
+
+  /** Null while the heir is not known to have any. */
+  private @Nullable TableSchema toldSchema;
 
   /** All the batches that the region has logged from {@code firstUntold} on. */
   private List<byte[]> batches = new ArrayList<>();
@@ -62,14 +68,26 @@ final class HeirProgress {
     return region.spec().regionId();
   }
 
-  /** Whether the heir would have to read objects that it does not know of. */
+  /**
+   * Whether the heir would have to read objects that it does not know of, or could not complete its
+   * orders. Those bring the table's last change along.
+   */
   boolean isOutdated() {
-    return told == null || !Objects.equals(told.manifest, region.folder().manifest());
+    return told == null
+        || !Objects.equals(told.manifest, region.folder().manifest())
+        || versionsUntold() > 1;
   }
 
-  /** Whether the region has logged rows, or its hot parts have changed, since the last briefing. */
+  /** Whether the region has logged rows, or has changed, since the last briefing. */
   boolean hasNews() {
-    return bytes > 0 || firstUntold == Long.MAX_VALUE || !basis().equals(told);
+    return bytes > 0
+        || firstUntold == Long.MAX_VALUE
+        || versionsUntold() > 0
+        || !basis().equals(told);
+  }
+
+  private long versionsUntold() {
+    return toldSchema == null ? 0 : region.spec().schema().version() - toldSchema.version();
   }
 
   private Basis basis() {
@@ -86,6 +104,7 @@ final class HeirProgress {
 
   void forget() {
     told = null;
+    toldSchema = null;
   }
 
   long untoldBytes() {
@@ -124,7 +143,7 @@ final class HeirProgress {
           new Briefing.Rows(spec.epoch(), firstUntold, logEnd, entries.toLongArray(), batches));
     }
     beginRowsAt(batches.isEmpty() ? Math.min(firstUntold, logEnd) : logEnd);
-    Briefing plain = new Briefing(regionId(), flushed, null, rows);
+    Briefing plain = withSchema(flushed, rows);
 
     Basis basis = basis();
     if (basis.equals(told)) {
@@ -148,10 +167,29 @@ final class HeirProgress {
         .adopt(region.store().hotParts(services.loop().wallNanos(), basis.heldFields))
         .thenApply(parts ->
             new Briefing.Hot(basis.placement, basis.fields.stream().toArray(), parts, log, origin))
-        .thenApply(hot -> new Briefing(regionId(), flushed, hot, rows))
+        .thenApply(plain::with)
         .exceptionally(_ -> {
           forget();
           return plain;
         });
+  }
+
+  /** The target of a move gets its schema with its orders. */
+  private Briefing withSchema(Briefing.Flushed flushed, List<Briefing.Rows> rows) {
+    if (isAboutToOwn || !services.coordinator().isOn(Feature.SHORT_ORDERS)) {
+      return new Briefing(regionId(), flushed, null, rows);
+    }
+    TableSchema earlier = toldSchema;
+    TableSchema present = region.spec().schema();
+    toldSchema = present;
+    return new Briefing(
+        regionId(),
+        flushed,
+        null,
+        rows,
+        earlier == null ? present : null,
+        earlier == null || earlier.version() == present.version()
+            ? null
+            : TableRevision.between(earlier, present));
   }
 }

@@ -1,7 +1,10 @@
 package io.tallow.wire.layout;
 
+import io.tallow.model.Column;
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.StorageRequest;
 import java.io.ByteArrayOutputStream;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -23,6 +26,12 @@ public abstract class Layout {
           if (type == TableSchema.class) {
             return new SchemaLayout();
           }
+          if (type == StorageRequest.ApplyRegions.class) {
+            return new CompactLayouts.Orders();
+          }
+          if (type == NodeIdentity.class) {
+            return new CompactLayouts.Nodes();
+          }
           if (type.isRecord() && ScanPlan.Output.class.isAssignableFrom(type)) {
             return new RepeatedLayout(type);
           }
@@ -40,7 +49,9 @@ public abstract class Layout {
     return switch (type) {
       case Class<?> plain -> BY_CLASS.get(plain);
       case ParameterizedType generic when generic.getRawType() == List.class ->
-          ValueLayouts.listOf(of(generic.getActualTypeArguments()[0]));
+          generic.getActualTypeArguments()[0] == Column.class
+              ? new CompactLayouts.Columns()
+              : ValueLayouts.listOf(of(generic.getActualTypeArguments()[0]));
       case ParameterizedType generic -> of(generic.getRawType());
       default -> throw new IllegalArgumentException("a message cannot hold a " + type);
     };

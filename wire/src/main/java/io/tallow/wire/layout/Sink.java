@@ -18,6 +18,9 @@ public final class Sink {
   private long attachedBytes;
   private @Nullable IdentityHashMap<Object, Integer> schemas;
 
+  /** Null unless the message is compact. */
+  CompactLayouts.@Nullable Written written;
+
   /** Takes a message piece by piece. */
   public interface Target {
     void write(byte[] bytes, int offset, int length);

@@ -2,6 +2,8 @@ package io.tallow.wire.layout;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallow.model.Column;
+import io.tallow.wire.NodeIdentity;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +17,8 @@ public final class Source {
   private final Message message;
   private int position;
   private @Nullable List<Object> schemas;
+  private @Nullable List<NodeIdentity> nodes;
+  private @Nullable List<List<Column>> columns;
 
   /** A whole message, which throws when asked for bytes that it does not have. */
   public interface Message {
@@ -39,6 +43,11 @@ public final class Source {
         return (folded >>> 1) ^ -(folded & 1);
       }
     }
+  }
+
+  /** Whether the next number is below zero. */
+  boolean isAtNegative() {
+    return (bytes[position] & 1) != 0;
   }
 
   /** Reads how many elements follow, each of at least one byte. */
@@ -95,6 +104,18 @@ public final class Source {
   List<Object> schemas() {
     schemas = schemas == null ? new ArrayList<>() : schemas;
     return schemas;
+  }
+
+  /** The nodes that a compact message has asked to keep. */
+  List<NodeIdentity> nodes() {
+    nodes = nodes == null ? new ArrayList<>() : nodes;
+    return nodes;
+  }
+
+  /** The same for lists of columns. */
+  List<List<Column>> columns() {
+    columns = columns == null ? new ArrayList<>() : columns;
+    return columns;
   }
 
   private int skip(int length) {

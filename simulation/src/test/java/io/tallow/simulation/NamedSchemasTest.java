@@ -37,8 +37,8 @@ final class NamedSchemasTest {
 
     failOver();
 
-    assertThat(wereWhole).isEqualTo(needsItWhole ? List.of(false, true) : List.of(false));
     assertThat(passedOn).containsOnly(stage.schema("fleet"));
+    assertThat(wereWhole).isEqualTo(needsItWhole ? List.of(false, true) : List.of(false));
   }
 
   @ParameterizedTest(name = "{0} changes")

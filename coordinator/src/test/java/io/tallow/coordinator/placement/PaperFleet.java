@@ -105,6 +105,7 @@ final class PaperFleet implements Network {
   private final Leader leader;
   private final List<Host> hosts = new ArrayList<>();
   private final Map<Long, Long> writtenBytes = new HashMap<>();
+  private final Map<Long, RegionSpec> lastSpecs = new HashMap<>();
   private IntFunction<@Nullable String> rackOf;
   private int requests;
 
@@ -269,7 +270,7 @@ final class PaperFleet implements Network {
               _ -> CompletableFuture.failedFuture(new CallFailure(CallFailure.Kind.REFUSED, to)));
     }
     if (request instanceof StorageRequest.ApplyRegions orders) {
-      long nanos = NANOS_FOR_A_REGIONS_ORDERS * orders.specs().size();
+      long nanos = NANOS_FOR_A_REGIONS_ORDERS * specsMeantBy(orders).size();
       world.spend("orders", nanos);
       nanosSpentOnOrders += nanos;
       columnsSent +=
@@ -347,7 +348,7 @@ final class PaperFleet implements Network {
       case PeerRequest.Echo echo -> echo;
       case DiskRequest.FenceLog _ -> new DiskRequest.Tail(host.bootId, 0, 0);
       case StorageRequest.ApplyRegions orders ->
-          new StorageRequest.Applied(orders.specs().stream().map(this::obey).toList());
+          new StorageRequest.Applied(specsMeantBy(orders).stream().map(this::obey).toList());
       case StorageRequest.ApplyTables orders -> confirm(orders);
       case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
       case RegionRequest.SampleKeys _ ->
@@ -395,7 +396,17 @@ final class PaperFleet implements Network {
             .toList());
   }
 
+  /** The leader makes the spec of an awaited region too, to see that nothing has changed. */
+  private List<RegionSpec> specsMeantBy(StorageRequest.ApplyRegions orders) {
+    List<RegionSpec> specs = new ArrayList<>(orders.specs());
+    if (orders.awaited() != null) {
+      orders.awaited().forEach(id -> specs.add(lastSpecs.get(id)));
+    }
+    return specs;
+  }
+
   private StorageRequest.RegionStatus obey(RegionSpec spec) {
+    lastSpecs.put(spec.regionId(), spec);
     var state =
         spec.goal() == RegionSpec.Goal.SERVE
             ? StorageRequest.RegionState.SERVING

@@ -16,4 +16,4 @@ A try costs one more commit, and one more file than the try before it.
 
 **The same mistake elsewhere.** A restore took any lasting error of its own upload for a folder that it may not write, and served unrecorded. It now waits, unless the store says that the write is forbidden. And `restore --all` looked for a cancellation only when it looked the round up, and not when its procedure began.
 
-**Test.** `HandOverTest.oneSiteServesWheneverAFailedCancellationLands` lands the upload before each step. The tests beside it have the other cases.
+**Test.** `HandOverTest.oneSiteServesWheneverAFailedCancellationLands` lands the upload before each step. The tests beside it have the other cases, and `S3ArchiveTest` stalls the upload to a real bucket.

@@ -126,6 +126,37 @@ class S3ArchiveTest {
     }
   }
 
+  @Test
+  void aCancellationThatLandsAfterItHasFailedLetsOnlyOneSiteServe() throws Exception {
+    try (var minio = new Minio(folder);
+        var link = new Relay(URI.create(minio.endpoint));
+        var first = minio.start("first", link.url(), SECRET);
+        var second = minio.start("second", minio.endpoint, SECRET)) {
+      first.client().execute(null, "CREATE DATABASE north");
+      write(first, 1);
+      tallow(first, "archive", "start", PLACE);
+      Pause.until("a round", LIMIT, () -> isTrue(first, "recoverable_to IS NOT NULL"));
+      tallow(first, "archive", "hand-over");
+
+      link.holdAt("claims/hand-over-");
+      assertThatThrownBy(() -> tallow(first, "archive", "hand-over", "--cancel"))
+          .hasMessageContaining("it does not answer");
+      link.release();
+      Pause.until(
+          "its upload",
+          LIMIT,
+          () ->
+              minio.s3.listObjectsV2(request -> request.bucket("archive")).contents().stream()
+                  .anyMatch(each -> each.key().matches(".*/hand-over-[^.]*")));
+
+      tallow(second, "restore", "--all", PLACE);
+      write(second, 2);
+      assertThatThrownBy(() -> tallow(first, "archive", "hand-over", "--cancel"))
+          .hasMessageContaining("another site has taken over, and");
+      assertThat(first.client().write("north", "t,farm=a n=9i 9").status()).isEqualTo(503);
+    }
+  }
+
   private static void write(SingleServer server, int n) throws IOException {
     server.client().store("north", "t,farm=a n=" + n + "i " + n);
   }

@@ -89,6 +89,7 @@ An entry whose design has been replaced names its successor. The stories of sing
 - [Coordinators carry no rows](coordinators-carry-no-rows.md)
 - [Taking over: primers and open heirs](taking-over.md)
 - [The phases of a kill](the-phases-of-a-kill.md)
+- [Orders that name their schemas](orders-that-name-their-schemas.md)
 
 ## Overload
 

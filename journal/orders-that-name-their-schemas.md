@@ -30,7 +30,7 @@ Both builds ran at once, with 8 storage nodes, 630 regions and 40 schema changes
 | From the last assignment to the last order, s | 0.45, 0.11, 1.03 | 0.08, 0.06, 0.21 |
 | Blind, s | 2.4, 0.7, 8.4 | 3.2, 3.0, 24.7 |
 
-No heir had to be sent its orders again. The victims differed, and the new build's third was the leader's host. Its regions were open after 8.9 s, and we did not find where the other 16 s went.
+No heir had to be sent its orders again. The victims differed, and the new build's third was the leader's host. Its regions were open after 8.9 s. In the other 16 s the leader sent next to no orders, and many queries at the surviving gateway ran for 5 s. We put that down to the overload, but did not prove it.
 An earlier run of the new build alone was blind for 1.2 to 1.9 s.
 
 ## Options that we left

@@ -71,6 +71,7 @@
                 <argument>${project.build.outputDirectory}</argument>
                 <argument>io.tallow.wire.netty.Frames$Stamped</argument>
                 <argument>io.tallow.wire.netty.Frames$Failure</argument>
+                <argument>io.tallow.wire.node.CatalogPacking$Entries</argument>
               </arguments>
             </configuration>
           </execution>

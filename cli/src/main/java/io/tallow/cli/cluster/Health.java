@@ -41,6 +41,9 @@ final class Health implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final Duration PERIOD = Duration.ofMillis(100);
 
+  /** Looking at a process takes time from the cores on which the nodes are starting. */
+  private static final int PROCESSES_A_PERIOD = 12;
+
   private final ClusterFolder folder;
   private final Layout layout;
   private final Optional<Credentials> credentials;
@@ -235,19 +238,21 @@ final class Health implements AutoCloseable {
   }
 
   /**
-   * Waits for nodes to pass a test, and returns those that have not by the time limit. It fails at
-   * once if one of them stops.
+   * Waits for nodes to pass a test, and returns those that have not by the time limit. It fails
+   * soon if one of them stops.
    */
   List<Member> await(List<Member> nodes, Predicate<Member> test, Duration limit)
       throws IOException {
     long deadline = System.nanoTime() + limit.toNanos();
     Deque<Member> waiting = new ArrayDeque<>(nodes);
+    int looked = 0;
     while (!waiting.isEmpty() && System.nanoTime() < deadline) {
       if (test.test(waiting.getFirst())) {
         waiting.removeFirst();
         continue;
       }
-      for (Member node : nodes) {
+      for (int i = 0; i < Math.min(nodes.size(), PROCESSES_A_PERIOD); i++) {
+        Member node = nodes.get(looked++ % nodes.size());
         if (!node.running()) {
           throw folder.stopped(node);
         }

@@ -24,14 +24,30 @@ final class JvmSizing {
   /** From here on, the optimizing compilers take more of the first minutes than they save. */
   private static final int CROWDED_NODES_PER_CORE = 5;
 
-  /** It needs no profile, so there is little reason to interpret a method for long. */
+  /**
+   * It needs no profile, so there is little reason to interpret a method for long. The start-up
+   * cache's profiles would only have it compile what the rehearsal ran and this node may not.
+   */
   private static final List<String> QUICK_COMPILER_ONLY =
       List.of(
           "-XX:TieredStopAtLevel=1",
+          "-XX:-AOTReplayTraining",
           "-XX:Tier3InvocationThreshold=40",
           "-XX:Tier3MinInvocationThreshold=20",
           "-XX:Tier3CompileThreshold=400",
           "-XX:Tier3BackEdgeThreshold=2000");
+
+  /**
+   * Copies of these in their callers were a ninth of all that the quick compiler read, and no tight
+   * loop calls them. See journal/less-work-in-a-cold-node.md.
+   */
+  private static final List<String> FEWER_COPIES =
+      List.of(
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=dontinline,java.util.concurrent.CompletableFuture::*",
+          "-XX:CompileCommand=dontinline,java.util.stream.*::*",
+          "-XX:CompileCommand=dontinline,java.lang.StringBuilder::*",
+          "-XX:CompileCommand=dontinline,java.lang.String::format*");
 
   /** Two of the JVM's threads that otherwise wake 14 times a second, with next to nothing to do. */
   private static final List<String> FEW_WAKE_UPS =
@@ -109,6 +125,7 @@ final class JvmSizing {
         || (cores == 1 && kind == NodeKind.DISK)
         || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
       flags.addAll(QUICK_COMPILER_ONLY);
+      flags.addAll(FEWER_COPIES);
       flags.addAll(FEW_WAKE_UPS);
       if (cores > 1 && heap <= MODEST_HEAP_MEGABYTES) {
         // G1 takes waits for a core for work, and would collect ever more often on a full host.

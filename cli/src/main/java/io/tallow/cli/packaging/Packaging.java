@@ -50,6 +50,9 @@ public final class Packaging {
     for (Path caffeine : jars(libraries, "caffeine-*.jar")) {
       rewrite(caffeine, OwnLoggers::rewrite);
     }
+    for (Path ratis : jars(libraries, "ratis-server-[0-9]*.jar")) {
+      rewrite(ratis, NoRatisBean::rewrite);
+    }
     List<Path> own = jars(libraries, "tallow-*.jar");
     own.add(jar);
     own.parallelStream().forEach(each -> rewrite(each, PlainCalls::rewrite));

@@ -115,6 +115,7 @@ These are roughly in order of time. For the present design, start with [the cost
 - [Background work and the door after an outage](chores-and-the-door-after-an-outage.md). **Partly superseded** (its pacing) by [One budget for background work](one-budget-for-background-work.md).
 - [A lean start](a-lean-start.md)
 - [What a cold node costs](what-a-cold-node-costs.md)
+- [Less work in a cold node](less-work-in-a-cold-node.md)
 - [Calming down on busy cores](calming-down-on-busy-cores.md)
 - [Compactions at a cold start](compactions-at-a-cold-start.md). **Partly superseded** (its pacing) by [One budget for background work](one-budget-for-background-work.md).
 - [Blackouts with an hour stored](blackouts-with-an-hour-stored.md)

@@ -36,12 +36,17 @@ final class NoRatisBean {
         .filter(type -> type.thisClass().name().equalsString(ADAPTER))
         .filter(type -> type.methods().stream().anyMatch(NoRatisBean::registers))
         .collect(
-            Collectors.toMap(_ -> ADAPTER + ".class", type -> format.transformClass(type, leaveOut)));
+            Collectors.toMap(
+                _ -> ADAPTER + ".class", type -> format.transformClass(type, leaveOut)));
   }
 
   private static boolean registers(MethodModel method) {
     return method.methodName().equalsString("registerMBean")
         && method.methodType().equalsString("()Z")
-        && method.code().orElseThrow().elementStream().anyMatch(InvokeInstruction.class::isInstance);
+        && method
+            .code()
+            .orElseThrow()
+            .elementStream()
+            .anyMatch(InvokeInstruction.class::isInstance);
   }
 }

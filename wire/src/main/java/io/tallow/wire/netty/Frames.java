@@ -2,7 +2,6 @@ package io.tallow.wire.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.CompositeByteBuf;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Request;
@@ -22,9 +21,6 @@ final class Frames {
 
   /** The call id of a frame that holds a stamp, in the place of a message. */
   static final long STAMP = -1;
-
-  /** Netty reuses no buffer of over 1 MB, and fresh memory costs more than its sending. */
-  private static final int PIECE_BYTES = 512 << 10;
 
   private static final int LENGTH_BYTES = Integer.BYTES;
   private static final int HEADER_BYTES = LENGTH_BYTES + Long.BYTES + 1;
@@ -71,18 +67,9 @@ final class Frames {
   }
 
   static ByteBuf toBuffer(ByteBufAllocator allocator, Sink frame) {
-    int size = (int) frame.totalBytes();
-    ByteBuf buffer = size <= PIECE_BYTES ? allocator.ioBuffer(size) : inPieces(allocator, size);
+    ByteBuf buffer = allocator.ioBuffer((int) frame.totalBytes());
     frame.copyTo(buffer::writeBytes);
     return buffer;
-  }
-
-  private static ByteBuf inPieces(ByteBufAllocator allocator, int size) {
-    CompositeByteBuf whole = allocator.compositeDirectBuffer(Integer.MAX_VALUE);
-    while (whole.capacity() < size) {
-      whole.capacity(Math.min(size, whole.capacity() + PIECE_BYTES));
-    }
-    return whole;
   }
 
   /** Fills in the length, for which the frame's first bytes were kept free. */

@@ -3,9 +3,9 @@ package io.tallow.wire.netty;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.NetUtil;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.tallow.model.TallowException;
@@ -177,7 +177,11 @@ final class Outbound extends Link implements KeepAlives.Connection {
   void open(@Nullable InetSocketAddress from, boolean hasLastFailed) {
     isInDoubt = hasLastFailed;
     source = from;
-    loop.offload(() -> InetAddress.getByName(peer.host()))
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(peer.host());
+    // Never at once, since the caller has yet to add its call.
+    (literal == null
+            ? loop.offload(() -> InetAddress.getByName(peer.host()))
+            : CompletableFuture.supplyAsync(() -> literal, loop))
         .thenAccept(this::connect)
         .exceptionally(failure -> {
           transport.complain(peer.toString(), TallowException.unwrap(failure).toString());
@@ -302,23 +306,32 @@ final class Outbound extends Link implements KeepAlives.Connection {
   }
 
   private void connect(InetAddress host) {
-    ChannelFuture connecting =
-        Sockets.client(loop)
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    transport.credentials().ifPresent(tls -> tls.secureOutbound(channel));
-                    channel.pipeline().addLast(Outbound.this);
-                  }
-                })
-            .connect(new InetSocketAddress(host, peer.port()), source);
-    connecting.addListener(result -> {
+    Channel channel = Sockets.client(loop);
+    loop.eventLoop()
+        .register(channel)
+        .addListener(registered -> {
+          if (registered.isSuccess()) {
+            dial(channel, new InetSocketAddress(host, peer.port()));
+          } else {
+            loop.execute(() -> close(Kind.UNSENT));
+          }
+        });
+  }
+
+  private void dial(Channel channel, InetSocketAddress to) {
+    ChannelPromise connected = channel.newPromise();
+    connected.addListener(result -> {
       if (!result.isSuccess()) {
-        // If no socket could be made, Netty calls this on a thread of its own.
+        channel.close();
         loop.execute(() -> close(isRefusal(result.cause()) ? Kind.REFUSED : Kind.UNSENT));
       }
     });
+    try {
+      transport.credentials().ifPresent(tls -> tls.secureOutbound(channel));
+      channel.pipeline().addLast(this).connect(to, source, connected);
+    } catch (RuntimeException failure) {
+      connected.tryFailure(failure);
+    }
   }
 
   /** Time-outs and unreachable networks are ConnectExceptions too, and prove nothing. */

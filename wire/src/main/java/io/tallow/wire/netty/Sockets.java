@@ -1,9 +1,9 @@
 package io.tallow.wire.netty;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -56,6 +56,8 @@ public final class Sockets {
       new IntegerUnixChannelOption("TCP_RTO_MAX_MS", /* level= */ 6, /* optname= */ 44);
 
   private static final int BACKLOG = 4096;
+
+  private static final Map<ChannelOption<Object>, Object> OPTIONS = Map.copyOf(options());
 
   private Sockets() {}
 
@@ -126,27 +128,37 @@ public final class Sockets {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  static Bootstrap client(NettyLoop loop) {
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(loop.eventLoop())
-            .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
-            .option(ChannelOption.ALLOCATOR, loop.buffers)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
-    options().forEach(bootstrap::option);
-    return bootstrap;
+  /**
+   * Makes a socket to call from. A node does so too seldom for the code to be compiled, and a
+   * bootstrap would run much more of it.
+   */
+  static Channel client(NettyLoop loop) {
+    Channel channel = EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    configure(channel, loop).setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    return channel;
   }
 
   static ServerBootstrap server(NettyLoop loop) {
     ServerBootstrap bootstrap = listener(loop);
-    options().forEach(bootstrap::childOption);
+    OPTIONS.forEach(bootstrap::childOption);
     return bootstrap;
   }
 
   /** Gives a loop a connection that another loop has accepted. */
   static void adopt(Channel accepted, NettyLoop loop) {
-    accepted.config().setAllocator(loop.buffers).setOptions(Map.copyOf(options()));
+    configure(accepted, loop);
     loop.eventLoop().register(accepted);
+  }
+
+  private static ChannelConfig configure(Channel channel, NettyLoop loop) {
+    ChannelConfig config = channel.config().setAllocator(loop.buffers);
+    try {
+      OPTIONS.forEach(config::setOption);
+    } catch (RuntimeException failure) {
+      channel.unsafe().closeForcibly();
+      throw failure;
+    }
+    return config;
   }
 
   private static Map<ChannelOption<Object>, Object> options() {

@@ -1,5 +1,6 @@
 package io.tallow.wire.peers;
 
+import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
@@ -96,6 +97,10 @@ final class Peer implements Destination {
   private int silentTicks;
   private int searches;
   private int relayedTicks;
+
+  // With both, the process is gone, unless a firewall rejects this node and the relay alike.
+  private boolean wasRefused;
+  private boolean wasRelayRefused;
 
   /** {@code mayBeOwnLink} says whether so many peers need detours that its own link may be full. */
   Peer(Loop loop, Network direct, Address address, BooleanSupplier mayBeOwnLink) {
@@ -237,8 +242,10 @@ final class Peer implements Destination {
     if (silentTicks++ == 0) {
       silentSince = now;
       searches = 0;
+      wasRefused = false;
+      wasRelayRefused = false;
     }
-    if (silentTicks > EAGER_SEARCHES && silentTicks % EAGER_SEARCHES != 0) {
+    if (!isPingDue()) {
       return false;
     }
     ping(relay);
@@ -253,6 +260,15 @@ final class Peer implements Destination {
           .forEach(this::ping);
     }
     return true;
+  }
+
+  /** Each ping of a process that is gone costs a new socket, here or at a relay. */
+  private boolean isPingDue() {
+    if (silentTicks > EAGER_SEARCHES) {
+      return silentTicks % EAGER_SEARCHES == 0;
+    }
+    return !(wasRefused && wasRelayRefused && witness == null)
+        || Integer.bitCount(silentTicks) == 1;
   }
 
   /** While the peer is silent or has a detour, its other calls' way decides. */
@@ -296,7 +312,15 @@ final class Peer implements Destination {
         through == null
             ? direct.call(address, PING, Duration.ofNanos(CUT_NANOS)).thenApply(_ -> false)
             : PeerService.pingThrough(direct, through, address, PING_LIMIT);
-    answer.thenAccept(isThroughVoter -> {
+    answer.whenComplete((isThroughVoter, failure) -> {
+      if (failure != null) {
+        boolean refused =
+            TallowException.unwrap(failure) instanceof CallFailure call
+                && call.kind() == CallFailure.Kind.REFUSED;
+        wasRefused |= refused && through == null;
+        wasRelayRefused |= refused && through != null;
+        return;
+      }
       longestPing = Math.max(longestPing, loop.nanoTime() - sentAt);
       if (isThroughVoter) {
         witnessedBy(through);

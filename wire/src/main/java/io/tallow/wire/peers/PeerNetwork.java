@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,7 @@ public final class PeerNetwork implements Network {
   private final List<Peer> peers = new ArrayList<>();
 
   private final List<Address> silentPeers = new ArrayList<>();
+  private final Set<Address> justRefused = new HashSet<>();
   private List<Probe.Complaint> complaints = List.of();
   private List<Address> watched = List.of();
   private List<Address> suggestedRelays = List.of();
@@ -138,7 +140,8 @@ public final class PeerNetwork implements Network {
             direct,
             request ->
                 request instanceof Probe probe ? testify(probe, handler) : handler.handle(request),
-            isVoter));
+            isVoter,
+            justRefused));
     tick();
   }
 
@@ -202,6 +205,7 @@ public final class PeerNetwork implements Network {
     boolean attentive = now - lastTick < 2 * TICK.toNanos();
     lastTick = now;
     possibleRelays = null;
+    justRefused.clear();
     silentPeers.clear();
     peers.removeIf(peer -> peer.forgetIfIdle(now) && byAddress.remove(peer.address, peer));
     watched.forEach(address -> peer(address).sample(true));

@@ -14,6 +14,7 @@ import io.tallow.wire.runtime.Network;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +28,19 @@ public final class PeerService implements Network.Handler {
   private final Network.Handler node;
   private final boolean isVoter;
 
+  /**
+   * The nodes that have refused a relayed call in this tick. All who miss a node ask the same
+   * relays, and each try would cost a new socket. It is null where nothing ticks.
+   */
+  private final @Nullable Set<Address> justRefused;
+
   public PeerService(Network direct, Network.Handler node) {
-    this(direct, node, false);
+    this(direct, node, false, null);
   }
 
-  PeerService(Network direct, Network.Handler node, boolean isVoter) {
+  PeerService(
+      Network direct, Network.Handler node, boolean isVoter, @Nullable Set<Address> justRefused) {
+    this.justRefused = justRefused;
     this.isVoter = isVoter;
     this.direct = direct;
     this.node = node;
@@ -90,6 +99,9 @@ public final class PeerService implements Network.Handler {
       case PeerRequest.Ping _ -> CompletableFuture.completedFuture(Done.DONE);
 
       case PeerRequest.Echo echo -> CompletableFuture.completedFuture(echo);
+      case Relay relay when wasJustRefused(relay) ->
+          CompletableFuture.completedFuture(
+              new Relayed(new byte[0], CallFailure.Kind.REFUSED, isVoter));
       case Relay relay -> {
         if (!(relay.request() instanceof PeerRequest.Ping)) {
           Costs.countRelayedCall();
@@ -97,19 +109,29 @@ public final class PeerService implements Network.Handler {
         CompletableFuture<?> call =
             direct.call(relay.to(), relay.request(), Duration.ofMillis(relay.timeoutMillis()));
         yield Network.passCancel(
-            call.handle((reply, failure) -> relayed(relay.request(), reply, failure)), call);
+            call.handle((reply, failure) -> relayed(relay, reply, failure)), call);
       }
       default -> node.handle(request);
     };
   }
 
-  private Relayed relayed(Request<?> request, Object reply, @Nullable Throwable failure) {
+  /** Only a ping takes an old refusal, since other requests prove a death with theirs. */
+  private boolean wasJustRefused(Relay relay) {
+    return justRefused != null
+        && relay.request() instanceof PeerRequest.Ping
+        && justRefused.contains(relay.to());
+  }
+
+  private Relayed relayed(Relay relay, Object reply, @Nullable Throwable failure) {
     if (failure == null) {
       var bytes = new ByteArrayOutputStream();
-      Replies.to(request.getClass()).encode(reply).copyTo(bytes::write);
+      Replies.to(relay.request().getClass()).encode(reply).copyTo(bytes::write);
       return new Relayed(bytes.toByteArray(), null, isVoter);
     }
     if (TallowException.unwrap(failure) instanceof CallFailure call) {
+      if (justRefused != null && call.kind() == CallFailure.Kind.REFUSED) {
+        justRefused.add(relay.to());
+      }
       return new Relayed(new byte[0], call.kind(), isVoter);
     }
     throw TallowException.of(failure);

@@ -219,6 +219,48 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aDeadPeerIsDialledSeldomAndHeardAgainOnceItReturns() {
+    List<Machine> machines = machines("gateway", 20);
+    List<PeerNetwork> callers = machines.stream().map(this::start).toList();
+    callers.forEach(each -> world.await(each.call(other.address(), new PeerRequest.Ping(), LIMIT)));
+    List<Address> diallers = new ArrayList<>();
+    world
+        .links()
+        .tapWith((from, to, _) -> {
+          if (to.equals(target.address())) {
+            diallers.add(from);
+          }
+        });
+
+    target.kill();
+    callers.forEach(each -> each.call(target.address(), new PeerRequest.Ping(), LIMIT));
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(diallers).filteredOn(machines.getFirst().address()::equals).hasSizeBetween(2, 5);
+    assertThat(callers).allMatch(each -> each.isSilent(target.address()));
+
+    start(target);
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(callers).noneMatch(each -> each.isSilent(target.address()));
+  }
+
+  @Test
+  void aRelayRepeatsARefusalOnlyToPingsAndOnlyForATick() {
+    var ping = new PeerRequest.Relay(target.address(), new PeerRequest.Ping(), 1000);
+    var write = new PeerRequest.Relay(target.address(), writeOf(1), 1000);
+    target.kill();
+    world.await(network.call(other.address(), ping, LIMIT));
+    start(target);
+
+    assertThat(world.await(network.call(other.address(), ping, LIMIT)).failure())
+        .isEqualTo(CallFailure.Kind.REFUSED);
+    assertThat(world.await(network.call(other.address(), write, LIMIT)).failure()).isNull();
+    world.runFor(Loop.TICK);
+    assertThat(world.await(network.call(other.address(), ping, LIMIT)).failure()).isNull();
+  }
+
+  @Test
   void aNodeThatIsShortOfCoresDoesNotExamineItsPeers() {
     writeTime = Duration.ofMillis(80);
     cores = new Probe.Cores(30, 40, 30, 10);

@@ -1,5 +1,8 @@
 package io.tallow.disk.object;
 
+import static io.tallow.disk.io.BigEndian.intAt;
+import static io.tallow.disk.io.BigEndian.longAt;
+
 import io.tallow.disk.io.Checksums;
 import io.tallow.disk.io.DamageException;
 import io.tallow.disk.io.FileBytes;
@@ -24,14 +27,19 @@ import java.util.Arrays;
  */
 final class ObjectFile {
   private static final FileHeader HEADER = new FileHeader("TOBJ", 1);
+  private static final byte[] HEADER_BYTES = HEADER.encode();
   private static final int CHUNK_BYTES = 16 << 10;
   private static final int IDENTITY_BYTES = 20;
   private static final int TABLE_POSITION = FileHeader.BYTES + IDENTITY_BYTES + Integer.BYTES;
 
+  /** A page's chunks are several times its size, and a new array for them is cold memory. */
+  private static final ThreadLocal<byte[]> TWO_CHUNKS =
+      ThreadLocal.withInitial(() -> new byte[2 * CHUNK_BYTES]);
+
   private ObjectFile() {}
 
   static void write(Volume.File file, ObjectName name, byte[] bytes) throws IOException {
-    ByteBuffer head = ByteBuffer.allocate(dataPosition(bytes.length)).put(HEADER.encode());
+    ByteBuffer head = ByteBuffer.allocate(dataPosition(bytes.length)).put(HEADER_BYTES);
     head.putLong(name.epoch()).putLong(name.sequence()).putInt(bytes.length);
     head.putInt(Checksums.of(head.array(), FileHeader.BYTES, IDENTITY_BYTES));
     for (int start = 0; start < bytes.length; start += CHUNK_BYTES) {
@@ -53,34 +61,32 @@ final class ObjectFile {
     int firstChunk = offset / CHUNK_BYTES;
     int chunks = Math.ceilDiv((int) end, CHUNK_BYTES) - firstChunk;
     int start = firstChunk * CHUNK_BYTES;
-    ByteBuffer checksums =
-        ByteBuffer.wrap(
-            FileBytes.read(
-                file, TABLE_POSITION + (long) firstChunk * Integer.BYTES, chunks * Integer.BYTES));
-    byte[] data =
+    byte[] checksums =
         FileBytes.read(
-            file, (long) dataPosition(size) + start, Math.min(chunks * CHUNK_BYTES, size - start));
-    for (int at = 0; at < data.length; at += CHUNK_BYTES) {
-      Checksums.verify(data, at, Math.min(CHUNK_BYTES, data.length - at), checksums.getInt());
+            file, TABLE_POSITION + (long) firstChunk * Integer.BYTES, chunks * Integer.BYTES);
+    int bytes = Math.min(chunks * CHUNK_BYTES, size - start);
+    boolean isExact = bytes == end - offset;
+    byte[] data = isExact || chunks > 2 ? new byte[bytes] : TWO_CHUNKS.get();
+    FileBytes.read(file, (long) dataPosition(size) + start, data, bytes);
+    for (int chunk = 0, at = 0; at < bytes; chunk++, at += CHUNK_BYTES) {
+      Checksums.verify(
+          data, at, Math.min(CHUNK_BYTES, bytes - at), intAt(checksums, chunk * Integer.BYTES));
     }
-    return data.length == end - offset
-        ? data
-        : Arrays.copyOfRange(data, offset - start, (int) end - start);
+    return isExact ? data : Arrays.copyOfRange(data, offset - start, (int) end - start);
   }
 
   private static int size(Volume.File file, ObjectName name) throws IOException {
     byte[] head = FileBytes.read(file, 0, TABLE_POSITION);
-    if (!HEADER.check(head, name.toString())) {
+    if (!Arrays.equals(head, 0, FileHeader.BYTES, HEADER_BYTES, 0, FileHeader.BYTES)
+        && !HEADER.check(head, name.toString())) {
       throw new DamageException("an object's header is damaged");
     }
-    ByteBuffer in = ByteBuffer.wrap(head).position(FileHeader.BYTES);
-    ObjectName stored = new ObjectName(in.getLong(), in.getLong());
-    int size = in.getInt();
-    Checksums.verify(head, FileHeader.BYTES, IDENTITY_BYTES, in.getInt());
-    if (!stored.equals(name)) {
+    int at = FileHeader.BYTES;
+    Checksums.verify(head, at, IDENTITY_BYTES, intAt(head, at + IDENTITY_BYTES));
+    if (longAt(head, at) != name.epoch() || longAt(head, at + Long.BYTES) != name.sequence()) {
       throw new DamageException("another object lies in this one's place");
     }
-    return size;
+    return intAt(head, at + 2 * Long.BYTES);
   }
 
   private static int dataPosition(int size) {

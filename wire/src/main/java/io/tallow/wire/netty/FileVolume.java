@@ -14,10 +14,12 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,8 @@ import org.slf4j.LoggerFactory;
 public final class FileVolume implements Volume {
   /** The JDK copies a heap buffer into a native one of equal size, and keeps that per thread. */
   private static final int MAX_TRANSFER = 256 << 10;
+
+  private static final Set<StandardOpenOption> READ_WRITE = Set.of(READ, WRITE);
 
   private final Path root;
 
@@ -44,7 +48,7 @@ public final class FileVolume implements Volume {
 
   @Override
   public File open(String path) throws IOException {
-    return new OpenFile(FileChannel.open(resolve(path), READ, WRITE));
+    return new OpenFile(FileChannel.open(resolve(path), READ_WRITE));
   }
 
   @Override
@@ -108,6 +112,9 @@ public final class FileVolume implements Volume {
   }
 
   private Path resolve(String path) {
+    if (!path.contains("..") && !path.startsWith("/")) {
+      return root.resolve(path);
+    }
     Path resolved = root.resolve(path).normalize();
     if (!resolved.startsWith(root)) {
       throw new IllegalArgumentException("'" + path + "' is outside the volume");

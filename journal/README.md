@@ -122,6 +122,7 @@ These are roughly in order of time. For the present design, start with [the cost
 - [Small pages for a cluster's nodes](small-pages.md)
 - [The luck in simulated peak runs](the-luck-in-peak-runs.md)
 - [The cost of a restart](the-cost-of-a-restart.md)
+- [What disk nodes and dials cost in a recovery](what-disks-and-dials-cost-in-recovery.md)
 - [Starting from images](starting-from-images.md)
 - [The full load on sixteen cores](the-full-load-on-sixteen-cores.md)
 - [The tail of small queries](the-tail-of-small-queries.md)

@@ -6,7 +6,9 @@ import io.tallow.gateway.OwnersAwaited;
 import io.tallow.gateway.routing.Router;
 import io.tallow.wire.Address;
 import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Cores;
 import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +73,86 @@ final class GatewayStartTest {
     stage.world.links().heal();
     stage.world.runFor(Duration.ofSeconds(4));
     assertThat(opened).isCompleted();
+  }
+
+  @Test
+  void notWhileTheCoordinatorsAreTooBusyToAnswer() {
+    List<Machine> coordinators = stage.cluster.machines(Role.COORDINATOR);
+    coordinators.forEach(Machine::pause);
+    CompletableFuture<?> opened = restartAGateway();
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(opened).isNotDone();
+
+    coordinators.forEach(Machine::resume);
+    stage.world.runFor(Duration.ofSeconds(4));
+    assertThat(opened).isCompleted();
+  }
+
+  @Test
+  void notWhileOwnersOpenTheirRegionsOnFullCores() {
+    crowdTheStorageNodes();
+    CompletableFuture<?> opened = restartAGatewayWhileRegionsOpen();
+    stage.world.runFor(Duration.ofSeconds(11));
+    assertThat(opened).isNotDone();
+  }
+
+  @Test
+  void soonOnFullCoresIfTheRegionsOpen() {
+    crowdTheStorageNodes();
+    restartTheStorageNodes();
+    CompletableFuture<?> opened = restartAGateway();
+    stage.world.runFor(Duration.ofSeconds(3));
+    assertThat(opened).isCompleted();
+  }
+
+  @Test
+  void inTheEndEvenIfTheyNeverOpen() {
+    crowdTheStorageNodes();
+    CompletableFuture<?> opened = restartAGatewayWhileRegionsOpen();
+    stage.world.runFor(Duration.ofSeconds(26));
+    assertThat(opened).isCompleted();
+  }
+
+  /** Clients would take nothing from those openings. */
+  @Test
+  void atOnceIfTheyWaitForSomethingElse() {
+    CompletableFuture<?> opened = restartAGatewayWhileRegionsOpen();
+    stage.world.runFor(Duration.ofSeconds(1));
+    assertThat(opened).isCompleted();
+  }
+
+  private void crowdTheStorageNodes() {
+    Cores cores = new Cores(stage.world, 1);
+    cores.lose(0.6);
+    for (Machine machine : stage.cluster.machines(Role.STORAGE)) {
+      machine.runOn(cores);
+      keepBusy(machine);
+    }
+  }
+
+  private void keepBusy(Machine machine) {
+    machine.loop().execute(() -> stage.world.spend(World.NATIVE_CODE, 1_000_000));
+    stage.world.schedule(Duration.ofMillis(50), () -> keepBusy(machine));
+  }
+
+  private CompletableFuture<?> restartAGatewayWhileRegionsOpen() {
+    stage.world.runFor(Duration.ofSeconds(2));
+    stage.stopLoad();
+    stage.world.links().allowRelays(false);
+    for (Machine storage : stage.cluster.machines(Role.STORAGE)) {
+      for (Machine disk : stage.cluster.machines(Role.DISK)) {
+        stage.world.links().loseBulkCalls(storage.address(), disk.address());
+      }
+    }
+    restartTheStorageNodes();
+    stage.world.runFor(Duration.ofSeconds(3));
+    return restartAGateway();
+  }
+
+  private void restartTheStorageNodes() {
+    stage.cluster.machines(Role.STORAGE).forEach(Machine::kill);
+    stage.cluster.machines(Role.STORAGE).forEach(stage.cluster::bootIfDown);
+    stage.cluster.machines(Role.STORAGE).forEach(Machine::warmUp);
   }
 
   private CompletableFuture<?> restartAGateway() {

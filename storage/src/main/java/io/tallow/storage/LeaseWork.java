@@ -24,6 +24,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.Metric;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.fair.BackgroundBudget;
 import io.tallow.wire.runtime.Loop;
 import java.util.List;
@@ -97,6 +98,12 @@ final class LeaseWork {
 
   void end() {
     log.close();
+  }
+
+  /** A new lease is opening until its first orders have come, and have been carried out. */
+  boolean isOpening() {
+    return regions.all().isEmpty()
+        || regions.all().stream().anyMatch(region -> region.state() == RegionState.OPENING);
   }
 
   List<Metric> metrics() {

@@ -162,7 +162,9 @@ public final class StorageNode {
   private CompletableFuture<?> handle(Request<?> request) {
     return switch (request) {
       case Probe probe -> answer(probe);
-      case PeerRequest.Identify _ -> presence.identify();
+      case PeerRequest.Identify _ ->
+          presence.identify(
+              (tenure == null || tenure.isOpening()) && !services.background().hasIdleCores());
       case StorageRequest<?> storage -> tenure == null ? refuse(storage) : tenure.handle(storage);
       default -> throw new TallowException(ErrorCode.UNAVAILABLE, "this is a storage node");
     };

@@ -23,7 +23,13 @@ public sealed interface PeerRequest<R> extends Request<R> {
   @Since(4)
   record Identify() implements PeerRequest<Life> {}
 
-  record Life(long bootId) {}
+  /**
+   * Names the process.
+   *
+   * @param isBusyOpening it is a storage node with regions still to open, on a host that has no
+   *     cores to spare
+   */
+  record Life(long bootId, @Since(value = 7, hint = true) boolean isBusyOpening) {}
 
   /** Has the receiver call another node. That node's own error comes back as the relay's. */
   record Relay(Address to, Request<?> request, long timeoutMillis) implements PeerRequest<Relayed> {

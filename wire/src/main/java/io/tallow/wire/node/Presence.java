@@ -85,7 +85,12 @@ public final class Presence {
   }
 
   public CompletableFuture<PeerRequest.Life> identify() {
-    return CompletableFuture.completedFuture(new PeerRequest.Life(state.get().bootId()));
+    return identify(false);
+  }
+
+  public CompletableFuture<PeerRequest.Life> identify(boolean isBusyOpening) {
+    return CompletableFuture.completedFuture(
+        new PeerRequest.Life(state.get().bootId(), isBusyOpening));
   }
 
   public CompletableFuture<Probe.Reply> answer(Probe probe) {

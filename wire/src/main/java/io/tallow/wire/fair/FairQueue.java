@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The tenant that has lately used least goes first, and none holds more than is left free.
+ *   <li>With equal shares, the largest of many tenants would catch up long after the others. So its
+ *       share grows with its part of the waiting turns, up to that of all the others together.
  *   <li>A tenant's requests are ranked by what each has used, and the ranks share its turns evenly.
  *       So a small request never waits for a large one to end, and large ones are not starved.
  *   <li>Within a rank the oldest request goes first, so that some finish when not all can.
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FairQueue {
   /** Requests that have used less are all small. Each rank above spans a factor of four. */
-  private static final long SMALL_NANOS = Duration.ofMillis(1).toNanos();
+  static final long SMALL_NANOS = Duration.ofMillis(1).toNanos();
 
   private static final long LONG_WAIT_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -61,7 +63,8 @@ final class FairQueue {
       synchronized (FairQueue.this) {
         free += amount;
         tenant.held -= amount;
-        tenant.used += Math.max(1, cost);
+        tenant.used += Math.max(1, (long) (cost / weightOf(tenant)));
+        unended--;
         rank.used += Math.max(1, cost);
         if (--tenant.turns == 0) {
           tenants.remove(job.tenant());
@@ -110,6 +113,7 @@ final class FairQueue {
   private final Queue<Turn> unwinding = new ArrayDeque<>();
   private long free;
   private long floor;
+  private long unended;
   private long turns;
   private boolean sweeping;
 
@@ -128,6 +132,7 @@ final class FairQueue {
   synchronized void add(Job job, Consumer<Turn> use) {
     Turn turn = new Turn(job, use);
     turn.tenant.turns++;
+    unended++;
     turn.tenant.used = Math.max(turn.tenant.used, floor);
     turn.rank.used = Math.max(turn.rank.used, turn.tenant.floor);
     turn.rank.waiting.add(turn);
@@ -187,6 +192,10 @@ final class FairQueue {
     if (tenant.nextRank() == null) {
       contenders.remove(tenant);
     }
+  }
+
+  private double weightOf(Tenant tenant) {
+    return Math.max(1, (tenants.size() - 1.0) * tenant.turns / unended);
   }
 
   private static int rankOf(Job job) {

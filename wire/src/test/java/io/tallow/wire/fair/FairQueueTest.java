@@ -45,6 +45,17 @@ class FairQueueTest {
   }
 
   @Test
+  void theLargestOfManyTenantsGetsMoreButNoMoreThanHalf() {
+    List<Job> large = Stream.generate(() -> job("large")).limit(80).toList();
+    large.forEach(job -> keepBusy(job, MILLI));
+    for (int i = 0; i < 20; i++) {
+      keepBusy(job("small " + i), MILLI);
+    }
+    long total = serve(2000);
+    assertThat((double) large.stream().mapToLong(Job::usedNanos).sum() / total).isBetween(0.4, 0.5);
+  }
+
+  @Test
   void aSmallRequestPassesItsOwnTenantsLargeOnes() {
     for (int i = 0; i < 5; i++) {
       keepBusy(job("north"), MILLI);

@@ -6,6 +6,7 @@ import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.HeavyQueries;
 import io.tallow.wire.Done;
 import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.Window;
 import io.tallow.wire.fair.Window.Kind;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class Admission {
   private final Job job;
   private final String text;
   private Door.@Nullable Pass pass;
+  private Window.@Nullable Place awaitingTurn;
   private HeavyQueries.@Nullable Query query;
 
   private @Nullable CompletableFuture<?> widened;
@@ -39,7 +41,26 @@ final class Admission {
       return completedFuture(Done.DONE);
     }
     entered = true;
-    return admit(Kind.QUERY);
+    Kind kind = door.planning().kindOf(text);
+    return admit(kind)
+        .thenCompose(_ -> door.planning().enter(job, kind))
+        .thenAccept(place -> {
+          awaitingTurn = place;
+          if (ended) {
+            hasItsTurn();
+          }
+        });
+  }
+
+  /** The loop is about to plan it, so another may queue up. */
+  void hasItsTurn() {
+    if (awaitingTurn != null) {
+      awaitingTurn.release();
+    }
+  }
+
+  void spansManyRegions() {
+    door.planning().noteSpread(text);
   }
 
   /** Returns what the scan must wait for, or null if it may go at once. */
@@ -69,6 +90,7 @@ final class Admission {
       query.end(isAnswered);
     }
     ended = true;
+    hasItsTurn();
     job.answered();
     if (pass != null && query != null && !job.isStopped()) {
       pass.finish();

@@ -94,7 +94,11 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
   }
 
   private CompletableFuture<Optional<List<ScanResult>>> pastTheDoor(List<Route> regions) {
-    boolean isWide = plan.readsEverySeries() && regions.size() > MOST_REGIONS_OF_SMALL;
+    boolean isSpread = regions.size() > MOST_REGIONS_OF_SMALL;
+    if (isSpread) {
+      statement.admission().spansManyRegions();
+    }
+    boolean isWide = isSpread && plan.readsEverySeries();
     CompletableFuture<?> admitted = statement.admission().scan(isWide);
     return admitted == null ? send(regions) : admitted.thenCompose(_ -> send(regions));
   }

@@ -25,6 +25,8 @@ public final class Door {
   /** A request that is admitted at the last moment still has a second of its patience left. */
   public static final Duration LONGEST_WAIT = Router.PATIENCE.minus(Router.TIME_TO_FINISH);
 
+  static final String SHORTAGE = "the cluster is overloaded";
+
   /** A request is late if it takes this much longer than the quickest of its kind. */
   private static final long DELAY_NANOS = Duration.ofMillis(40).toNanos();
 
@@ -75,6 +77,7 @@ public final class Door {
   private final Lane backlogs;
   private final Lane wideQueries;
   private final Lane admin;
+  private final Planning planning;
   private final HeavyQueries heavyQueries;
   private final Lateness lateness;
 
@@ -92,6 +95,7 @@ public final class Door {
     backlogs = new Lane(BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
     wideQueries = new Lane(BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
     admin = new Lane(LIVE_STAY_NANOS, ADMIN_PLACES, ADMIN_PLACES, ADMIN_PLACES);
+    planning = new Planning(loop);
     heavyQueries = new HeavyQueries(loop);
     lateness = new Lateness(loop, LIVE_STAY_NANOS);
     lastTimelyEntry = loop.nanoTime() - BULK_STAY_NANOS;
@@ -102,7 +106,7 @@ public final class Door {
     Lane lane =
         switch (kind) {
           case WRITE -> writes;
-          case QUERY -> queries;
+          case QUERY, SPREAD_QUERY -> queries;
           case BACKLOG -> backlogs;
           case WIDE_QUERY -> wideQueries;
         };
@@ -115,6 +119,10 @@ public final class Door {
   /** The same for a listing or an operation. Its lane never narrows, so operators can still act. */
   public CompletableFuture<Pass> admitAdmin(Job job) {
     return admin.admit(job, Kind.QUERY);
+  }
+
+  public Planning planning() {
+    return planning;
   }
 
   public HeavyQueries heavyQueries() {
@@ -136,13 +144,17 @@ public final class Door {
         .toList();
   }
 
-  private static List<Metric> metrics(String name, Lane... lanes) {
+  private List<Metric> metrics(String name, Lane... lanes) {
     Map<String, String> label = Map.of("lane", name);
     double limit = Stream.of(lanes).mapToDouble(lane -> lane.limit).sum();
-    int waiting = Stream.of(lanes).mapToInt(lane -> lane.window.waiters()).sum();
+    int waiting = Stream.of(lanes).mapToInt(this::waitersOf).sum();
     return List.of(
         new Metric("tallow_door_limit", "Requests that may be under way at once", label, limit),
         new Metric("tallow_door_waiting", "Requests that wait to be admitted", label, waiting));
+  }
+
+  private int waitersOf(Lane lane) {
+    return lane.window.waiters() + (lane.equals(queries) ? planning.waiters() : 0);
   }
 
   private boolean isLive(Lane lane) {
@@ -314,7 +326,7 @@ public final class Door {
     long quickest = Long.MAX_VALUE;
 
     Lane(long stayNanos, double least, int first, double most) {
-      this.window = new Window(loop, first, "the cluster is overloaded");
+      this.window = new Window(loop, first, SHORTAGE);
       this.stayNanos = stayNanos;
       this.least = least;
       this.most = most;

@@ -54,7 +54,6 @@ public final class HeavyQueries {
 
   private static final int SECONDS_FOR_LASTING_CHANGE = 3;
   private static final int MOST_SHAPES = 256;
-  private static final int CHARACTERS_OF_SHAPE = 2000;
 
   private final Loop loop;
 
@@ -157,20 +156,6 @@ public final class HeavyQueries {
     }
   }
 
-  /** Texts that differ only in their numbers and quoted values have one shape. */
-  private static int shapeOf(String text) {
-    int hash = 0;
-    boolean quoted = false;
-    boolean inName = false;
-    for (int at = 0; at < Math.min(text.length(), CHARACTERS_OF_SHAPE); at++) {
-      char next = text.charAt(at);
-      quoted ^= next == '\'';
-      inName = Character.isLetter(next) || next == '_' || (inName && Character.isDigit(next));
-      hash = quoted || (!inName && Character.isDigit(next)) ? hash : 31 * hash + next;
-    }
-    return hash;
-  }
-
   /** One query, from its first scan until it has an answer. */
   public final class Query {
     private final Job job;
@@ -214,7 +199,7 @@ public final class HeavyQueries {
       }
       // A query that was cut short may have been dearer.
       if (tenant != null && isAnswered && (heavyOf != null || isWide)) {
-        tenant.learn(shapeOf(text), countedNanos);
+        tenant.learn(Shapes.of(text), countedNanos);
       }
     }
 
@@ -223,7 +208,8 @@ public final class HeavyQueries {
       if (tenant == null) {
         return null;
       }
-      long expected = tenant.costs.getOrDefault(shapeOf(text), isWide ? tenant.usualHeavyNanos : 0);
+      long expected =
+          tenant.costs.getOrDefault(Shapes.of(text), isWide ? tenant.usualHeavyNanos : 0);
       // Its dashboards go on, though they read the whole tenant, if they are cheap beside the rest.
       if (expected < Math.max(HEAVY_NANOS, tenant.usualHeavyNanos / 4)) {
         return null;

@@ -129,6 +129,7 @@ final class LoadMixTest {
     var admission = new Admission(door, job, isWide ? "wide" : "small");
     return admission
         .enter()
+        .thenRun(admission::hasItsTurn)
         .thenCompose(_ ->
             CompletableFuture.allOf(
                 Stream.ofNullable(admission.scan(isWide)).toArray(CompletableFuture<?>[]::new)))

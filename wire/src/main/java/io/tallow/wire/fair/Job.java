@@ -107,6 +107,11 @@ public final class Job {
     return receivedBytes;
   }
 
+  /** From now on its turns do not rank with those of requests that have only just arrived. */
+  public void countAsBegun() {
+    usedNanos.accumulateAndGet(FairQueue.SMALL_NANOS, Math::max);
+  }
+
   void use(long nanos) {
     usedNanos.addAndGet(nanos);
   }

@@ -36,6 +36,12 @@ public final class Window {
     WRITE,
     BACKLOG,
     QUERY,
+
+    /**
+     * A query that spans many regions. Such queries are few, and without them operators see nothing
+     * of a whole fleet. So they keep their order, and go first until they hold half of a window.
+     */
+    SPREAD_QUERY,
     WIDE_QUERY;
 
     /** A large farm's regular batch is smaller than this. */
@@ -45,7 +51,7 @@ public final class Window {
       return job.receivedBytes() < BACKLOG_BYTES ? WRITE : BACKLOG;
     }
 
-    boolean isQuery() {
+    boolean servesNewestWhenLong() {
       return this == QUERY || this == WIDE_QUERY;
     }
   }
@@ -86,7 +92,7 @@ public final class Window {
     public void release() {
       if (taken) {
         taken = false;
-        held -= amount;
+        hold(this, -amount);
         if (withoutLine == null || !withoutLine.remove()) {
           line().held -= amount;
           forgetIfIdle(line());
@@ -121,6 +127,7 @@ public final class Window {
   private long capacity;
   private long ceiling = Long.MAX_VALUE;
   private long held;
+  private long heldBySpread;
   private int waiters;
   private boolean dispatching;
   private long passesAt;
@@ -141,7 +148,7 @@ public final class Window {
     boolean isRoomy = waiters == 0 && !dispatching && held + amount <= capacity / 2;
     Place place = new Place(job.tenant(), kind, amount, isRoomy);
     if (isRoomy) {
-      held += amount;
+      hold(place, amount);
       place.withoutLine = placesWithoutLine.add(place);
       return place.granted;
     }
@@ -254,7 +261,23 @@ public final class Window {
     dispatching = false;
   }
 
+  private void hold(Place place, long amount) {
+    held += amount;
+    heldBySpread += place.kind == Kind.SPREAD_QUERY ? amount : 0;
+  }
+
   private @Nullable Place next() {
+    if (held < capacity && 2 * heldBySpread < capacity) {
+      for (Line line : round) {
+        if (line.name.kind() == Kind.SPREAD_QUERY && fits(line.waiting.getFirst())) {
+          return line.waiting.getFirst();
+        }
+      }
+    }
+    return nextInTurn();
+  }
+
+  private @Nullable Place nextInTurn() {
     Place aboveItsShare = null;
     if (held < capacity) {
       long now = loop.nanoTime();
@@ -262,7 +285,8 @@ public final class Window {
       for (Line line : round) {
         Place oldest = line.waiting.getFirst();
         boolean isLong = now - oldest.askedAt > longLine;
-        Place place = isLong && line.name.kind().isQuery() ? line.waiting.getLast() : oldest;
+        Place place =
+            isLong && line.name.kind().servesNewestWhenLong() ? line.waiting.getLast() : oldest;
         if (fits(place)) {
           if (line.held == 0 || line.held + place.amount <= shareOf(line)) {
             return place;
@@ -288,7 +312,7 @@ public final class Window {
 
   private void grant(Place place) {
     place.taken = true;
-    held += place.amount;
+    hold(place, place.amount);
     place.line().held += place.amount;
     place.granted.complete(place);
   }

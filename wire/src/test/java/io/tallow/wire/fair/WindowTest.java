@@ -138,6 +138,23 @@ class WindowTest {
     assertThat(window.held()).isZero();
   }
 
+  @Test
+  void spreadQueriesGoFirstAndInOrderUntilTheyHoldHalf() {
+    window.resize(0);
+    var small = enter("north", Kind.QUERY, 3);
+    var spread = enter("south", Kind.SPREAD_QUERY, 2);
+    var ofAnother = enter("west", Kind.SPREAD_QUERY, 2);
+    world.runFor(Duration.ofMillis(100));
+
+    window.resize(2);
+    assertThat(spread.getFirst()).isCompleted();
+    assertThat(small.getLast()).isCompleted();
+
+    spread.getFirst().join().release();
+    assertThat(ofAnother.getFirst()).isCompleted();
+    assertThat(small).filteredOn(CompletableFuture::isDone).hasSize(1);
+  }
+
   private Job job(String tenant) {
     return Job.unmetered(loop, tenant);
   }

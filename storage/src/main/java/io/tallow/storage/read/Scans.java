@@ -55,6 +55,7 @@ public final class Scans {
   private final LongPredicate isPreparing;
   private final SharedLoop loop;
   private final Sequels sequels;
+  private final NarrowScans narrow;
   private int running;
 
   public Scans(
@@ -72,6 +73,7 @@ public final class Scans {
     this.hasRoom = hasRoom;
     this.loop = new SharedLoop(services.loop());
     sequels = new Sequels(services);
+    narrow = new NarrowScans(services.loop(), services.background(), services.workers().cores());
   }
 
   /** Cancelling the future stops the scan. */
@@ -107,6 +109,7 @@ public final class Scans {
     final List<RegionStore.Snapshot> snapshots;
     Stage stage = Stage.PIN;
     Loop.Timer timer = () -> {};
+    @Nullable Runnable leavePlace;
     long pinnedAt;
 
     /** The latest write that was staged when the scan arrived, or 0. */
@@ -146,12 +149,37 @@ public final class Scans {
       timer = after(request.caller().waitMillis(), this::endPatience);
       CompletableFuture<?> readable = regions.readable(request.targets());
       if (readable.state() == State.SUCCESS) {
-        turns.execute(this);
+        enter();
       } else {
-        readable.whenComplete(
-            (_, failure) -> turns.execute(failure == null ? this : () -> fail(failure)));
+        readable.whenComplete((_, failure) -> {
+          if (failure == null) {
+            enter();
+          } else {
+            goOn(failure);
+          }
+        });
       }
       return this;
+    }
+
+    void enter() {
+      if (request.gatewayConfirms()
+          || !Region.namesKeys(request.plan())
+          || !narrow.mustTakeTurns()) {
+        turns.execute(this);
+        return;
+      }
+      checked = Outcome.BUSY;
+      narrow
+          .enter(job, Duration.ofMillis(request.caller().millisLeft()))
+          .whenComplete((leaving, failure) -> {
+            leavePlace = leaving;
+            goOn(failure);
+          });
+    }
+
+    void goOn(@Nullable Throwable failure) {
+      turns.execute(failure == null ? this : () -> fail(failure));
     }
 
     @Override
@@ -255,7 +283,7 @@ public final class Scans {
       stage = Stage.READ;
       version.whenComplete((outcome, failure) -> {
         checked = failure == null ? outcome : checked;
-        turns.execute(failure == null ? this : () -> fail(failure));
+        goOn(failure);
       });
     }
 
@@ -375,6 +403,9 @@ public final class Scans {
 
     void stopWork() {
       hasStoppedWork = true;
+      if (leavePlace != null) {
+        leavePlace.run();
+      }
       while (!snapshots.isEmpty()) {
         snapshots.removeLast().close();
       }

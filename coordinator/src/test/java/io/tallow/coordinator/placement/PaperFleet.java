@@ -94,6 +94,7 @@ final class PaperFleet implements Network {
   boolean hostsTellTime;
   boolean copiesNeverEnd;
   boolean openingsNeverEnd;
+  boolean coresAreTight;
   long storedBytesARegion;
   int hostsThatReportLoad = Integer.MAX_VALUE;
   long probes;
@@ -379,7 +380,7 @@ final class PaperFleet implements Network {
   private Probe.Cores cores(Host host) {
     int regions = state().regions().countOwnedBy(host.lease);
     int running = Math.min(100, 100 * regions / host.regionsThatSaturate);
-    return new Probe.Cores(running, 0, running / 4, 0);
+    return new Probe.Cores(running, coresAreTight ? running + 10 : 0, running / 4, 0);
   }
 
   private StorageRequest.Applied confirm(StorageRequest.ApplyTables orders) {

@@ -116,6 +116,9 @@ These are roughly in order of time. For the present design, start with [the cost
 - [A lean start](a-lean-start.md)
 - [What a cold node costs](what-a-cold-node-costs.md)
 - [Less work in a cold node](less-work-in-a-cold-node.md)
+- [Where a recovery spends its time](where-a-recovery-spends-its-time.md)
+- [The order of a recovery](the-order-of-a-recovery.md)
+- [Shorter tails](shorter-tails.md). **Not in the product.**
 - [Calming down on busy cores](calming-down-on-busy-cores.md)
 - [Compactions at a cold start](compactions-at-a-cold-start.md). **Partly superseded** (its pacing) by [One budget for background work](one-budget-for-background-work.md).
 - [Blackouts with an hour stored](blackouts-with-an-hour-stored.md)

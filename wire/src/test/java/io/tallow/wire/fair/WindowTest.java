@@ -146,8 +146,9 @@ class WindowTest {
     var ofAnother = enter("west", Kind.SPREAD_QUERY, 2);
     world.runFor(Duration.ofMillis(100));
 
-    window.resize(2);
+    window.resize(1);
     assertThat(spread.getFirst()).isCompleted();
+    window.resize(2);
     assertThat(small.getLast()).isCompleted();
 
     spread.getFirst().join().release();

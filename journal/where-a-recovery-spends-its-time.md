@@ -1,0 +1,71 @@
+# Where a recovery spends its time
+
+**The result:** on 16 cores nothing waits for a disk or a timer. The cores are full from the second second on, and half of their time goes to a hundred JVMs that each compile and interpret the same code.
+
+The tables of phases are single runs on [an Intel rig](the-order-of-a-recovery.md#the-rig), with the reference load and over an hour stored. A sampler read each thread's `schedstat` and the kernel's other accounts every second. One more run had async-profiler in every node.
+
+## A blackout
+
+A phase gives the seconds until half, 90% and all of its nodes, regions or tenants had finished. Shares are of the 16 cores' time, since the row above. Sending is part of the kernel's share.
+"Queue" is the mean number of threads that waited for a core. Some thread waited for the disk for about 3% of the time at most.
+
+| | Took | Limit | Computing; kernel; idle, % | Queue | Why the last were last |
+|---|---|---|---|---|---|
+| **4ff29b946** | 49.6 s | 8.3 s | | | |
+| Storage nodes listen | 9.0, 9.0, 9.1 | 7.8 | 74; 23; 3 | 117 | No tail |
+| New owners are chosen | 10.8, 11.5, 11.5 | | 91; 7; 1 | 95 | No tail |
+| Regions are open | 20.1, 27.3, not known | | 92; 8; 0 | 195 | They competed with requests for the open ones |
+| Tenants have written and read | 35.6, 44.5, 49.6 | 0.5 | 87; 9; 3 | 142 | The largest waited for others, on the gateways' loops |
+| **With [cheaper starts](less-work-in-a-cold-node.md) and [another order](the-order-of-a-recovery.md)** | 30.7 s | 8.3 s | | | |
+| Storage nodes listen | 7.3, 7.7, 7.8 | | 71; 23; 5 | 82 | No tail |
+| New owners are chosen | 8.5, 8.9, 9.3 | | The same stretch | | They waited for a leader, until 7.6 |
+| Regions are open | 13.8, 15.6, not known | | 89; 11; 0 | 143 | Not examined |
+| Tenants have written | 19.6, 21.4, 22.0 | | 91; 8; 1 | 136 | Ports opened at 16.8 |
+| And read | 27.4, 30.6, 30.7 | | 91; 8; 1 | 183 | The three largest, with the most regions to wait for |
+
+Moves open regions too, so the last opening cannot be told. The limit is [the earlier one](where-the-time-goes.md#how-the-limits-were-counted): starting 100 JVMs, and one round of probes. A storage node's start has since become half as dear, so the true limit is now lower.
+Opening would need about 2 s if only the replay counted, and takes 7.
+
+| Core-seconds until the last tenant | Before | After |
+|---|---|---|
+| Storage nodes' compilers | 140 | 101 |
+| Their loops | 184 | 104 |
+| Their workers, and all main threads | 140 | 89 |
+| Other compilers | 41 | 32 |
+| Gateways | 101 | 38 |
+| Disk nodes | 83 | 50 |
+| Voters | 34 | 20 |
+| Collectors of garbage | 40 | 20 |
+| All, with the kernel's own work | 778 | 472 |
+
+In the profile of the first build, 94 of the storage nodes' core-seconds were the interpreter's. No method of ours had 5.
+
+## Restarts
+
+Twelve seconds leave about 70 spare core-seconds on that rig. These are cores, over one kill and restart.
+
+| | Steady | First kill | Sixth kill |
+|---|---|---|---|
+| Compilers and main threads | 0.2 | 1.5 | 2.9 |
+| Storage loops | 3.5 | 4.3 | 4.2 |
+| Their workers | 0.7 | 1.0 | 1.9 |
+| Gateways | 2.0 | 2.5 | 2.3 |
+| Disk nodes and voters | 2.6 | 2.7 | 2.8 |
+| Idle | 6.1 | 3.1 | 0.7 |
+| Queue | 13 | 33 | 114 |
+
+At the sixth kill, the worst of that run, new owners were chosen after 2.1 s. Regions with an open heir served after 2.2, 3.1 and 3.9 s, and the others after 2.8, 4.9 and 7.9. The last were on the host that had restarted one turn before.
+
+## Warm images
+
+These are runs of 4ff29b946 on a 32-core AMD EPYC machine that ran nothing else, in turn, with 61 to 93 minutes stored. No answer was wrong. A third run with images was cut off before its faults.
+
+| Seconds | Default | | | Images | |
+|---|---|---|---|---|---|
+| The cores waited for their host, in the whole run | 1 | 57 | 607 | 3 | 1,955 |
+| Blackout: blind | 45.6 | 33.8 | 50.5 | 19.0 | 21.8 |
+| Calm | Over 60 | 39.3 | Over 60 | 30.6 | 26.9 |
+| Restarts: blind | 7.8 | 9.5 | 115 | 6.6 | 98 |
+| Calm after the last | 50.3 | 49.8 | Over 60 | 18.3 | Over 64 |
+
+So images halve a blackout. They were not timed with the later changes.

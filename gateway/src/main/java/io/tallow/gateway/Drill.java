@@ -103,6 +103,18 @@ final class Drill {
     run(0);
   }
 
+  void plan(int round, java.util.concurrent.CompletableFuture<?> over) {
+    if (round >= io.tallow.model.K.d("drill",0) || tables.isEmpty() || over.isDone()) {
+      System.err.println("DRILL " + round);
+      return;
+    }
+    Table table = tables.get(round % tables.size());
+    String sql = query(table, round);
+    WarmUp.ask(server, router.loop(), sql.contains("generate_series") ? sql : "EXPLAIN " + sql).thenRun(() -> plan(round + 1, over));
+    Body lines = Body.copyOf(lines(table, round).getBytes(UTF_8));
+    writer.encodeInVain(table.database(), LineEncoder.of(lines, Precision.NANOSECONDS));
+  }
+
   private void run(int round) {
     if (round == ROUNDS || tables.isEmpty() || router.isFit()) {
       return;

@@ -163,7 +163,11 @@ public final class Gateway {
     HttpServer inner = CompletableFuture.supplyAsync(this::warmUp, loop).join();
     loop.execute(this::join);
     CompletableFuture.completedFuture(router)
-        .thenComposeAsync(_ -> OwnersAwaited.by(router, coordinators), loop)
+        .thenComposeAsync(_ -> {
+          var awaited = OwnersAwaited.by(router, coordinators);
+          if (io.tallow.model.K.d("drill",0) > 0) plans(awaited, inner);
+          return awaited;
+        }, loop)
         .join();
     loop.execute(stalls::start);
     loop.execute(() -> new Drill(router, writer, inner).start());
@@ -178,6 +182,11 @@ public final class Gateway {
             statements.sessionKeys(),
             buffers,
             config.clientTls()));
+  }
+
+  private void plans(CompletableFuture<?> awaited, HttpServer inner) {
+    if (router.mirror().isLoaded()) new Drill(router, writer, inner).plan(0, awaited);
+    else loop.schedule(java.time.Duration.ofMillis(100), () -> plans(awaited, inner));
   }
 
   /** Starts all that needs no port, which is all that the simulator runs. Call it on the loop. */

@@ -29,7 +29,7 @@ public final class OwnersAwaited {
   /** Gateways start last, so coordinators that take longer are probably not on their way. */
   private static final Duration LONGEST_WAIT_FOR_COORDINATORS = Duration.ofSeconds(2);
 
-  private static final Duration PERIOD = Duration.ofMillis(100);
+  private static final Duration PERIOD = Duration.ofMillis(250);
   private static final Duration CALL_LIMIT = Duration.ofSeconds(1);
   private static final int REGIONS_SAMPLED = 16;
 
@@ -43,7 +43,7 @@ public final class OwnersAwaited {
   /** Call it on the router's loop. */
   public static CompletableFuture<Done> by(Router router, List<Address> coordinators) {
     var wait = new OwnersAwaited(router);
-    router.loop().schedule(LONGEST_WAIT, () -> wait.over.complete(Done.DONE));
+    router.loop().schedule(Duration.ofSeconds((long) io.tallow.model.K.d("gw.wait",10)), () -> wait.over.complete(Done.DONE));
     router
         .loop()
         .schedule(LONGEST_WAIT_FOR_COORDINATORS, () -> wait.endUnlessMostRun(coordinators));
@@ -54,7 +54,7 @@ public final class OwnersAwaited {
   /** On full cores, those that run may need many more seconds to read their logs and elect one. */
   private void endUnlessMostRun(List<Address> coordinators) {
     if (!router.mirror().isLoaded()) {
-      count(coordinators.stream().map(address -> identify(address).thenApply(_ -> true)))
+      count(coordinators.stream().map(address -> identify(address).handle((_, f) -> f == null || (io.tallow.model.TallowException.unwrap(f) instanceof io.tallow.wire.CallFailure c && c.kind() != io.tallow.wire.CallFailure.Kind.REFUSED))))
           .thenAccept(running -> {
             if (2 * running <= coordinators.size() && !router.mirror().isLoaded()) {
               over.complete(Done.DONE);
@@ -85,12 +85,12 @@ public final class OwnersAwaited {
         IntStream.range(0, sampled)
             .boxed()
             .flatMap(i -> Stream.ofNullable(routes.get(i * routes.size() / sampled).owner()));
-    return count(owners.map(this::answers)).thenApply(answering -> 2 * answering >= sampled);
+    return count(owners.map(this::answers)).thenApply(answering -> answering >= sampled * io.tallow.model.K.d("gw.share",.5));
   }
 
   /** A node that has restarted answers at its old address before it has any regions. */
   private CompletableFuture<Boolean> answers(NodeIdentity owner) {
-    return identify(owner.address()).thenApply(life -> life.bootId() == owner.bootId());
+    return identify(owner.address()).thenApply(life -> life.bootId() == owner.bootId() && !(life.isOpening() && io.tallow.model.K.d("gw.open",0) > 0));
   }
 
   private CompletableFuture<PeerRequest.Life> identify(Address node) {

@@ -163,6 +163,10 @@ final class LeaseWork {
     };
   }
 
+  boolean isOpening() {
+    return regions.all().isEmpty() || regions.all().stream().anyMatch(r -> r.state() == io.tallow.wire.StorageRequest.RegionState.OPENING);
+  }
+
   private RegionRequest.LogEnd logEnd(long leaseId) {
     requireLease(leaseId);
     return new RegionRequest.LogEnd(regions.logEnd().entry(), log.segments());

@@ -162,7 +162,7 @@ public final class StorageNode {
   private CompletableFuture<?> handle(Request<?> request) {
     return switch (request) {
       case Probe probe -> answer(probe);
-      case PeerRequest.Identify _ -> presence.identify();
+      case PeerRequest.Identify _ -> CompletableFuture.completedFuture(new PeerRequest.Life(state().bootId(), tenure == null || tenure.isOpening()));
       case StorageRequest<?> storage -> tenure == null ? refuse(storage) : tenure.handle(storage);
       default -> throw new TallowException(ErrorCode.UNAVAILABLE, "this is a storage node");
     };

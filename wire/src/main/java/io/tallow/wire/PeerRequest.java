@@ -23,7 +23,7 @@ public sealed interface PeerRequest<R> extends Request<R> {
   @Since(4)
   record Identify() implements PeerRequest<Life> {}
 
-  record Life(long bootId) {}
+  record Life(long bootId, @Since(value = 7, hint = true) boolean isOpening) {}
 
   /** Has the receiver call another node. That node's own error comes back as the relay's. */
   record Relay(Address to, Request<?> request, long timeoutMillis) implements PeerRequest<Relayed> {

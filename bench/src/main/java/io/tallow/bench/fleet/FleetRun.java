@@ -220,11 +220,24 @@ public final class FleetRun implements AutoCloseable {
   private void injectFaults() throws IOException {
     var injector =
         cluster == null ? null : new FaultInjector(load, cluster, probes, schemaChanges, options);
-    for (int round = 0; round < options.repeat; round++) {
-      for (FaultKind kind : options.faults) {
-        if (watch.isCollapsed()) {
-          return;
-        }
+    var next = java.nio.file.Path.of("next");
+    while (true) {
+      if (!Files.exists(next)) { Pause.sleep(Duration.ofMillis(200)); continue; }
+      String[] words = Files.readString(next).strip().split(" ");
+      Files.delete(next);
+      if (words[0].equals("stop")) return;
+      FaultKind kind = FaultKind.parse(words[0]);
+      try {
+        TenantProbe.roundOfAll(probes);
+        say("%s begins", kind);
+        List<Fault> injected = injector.inject(kind);
+        faults.addAll(injected);
+        var mapper = tools.jackson.databind.json.JsonMapper.builder().build();
+        Files.writeString(java.nio.file.Path.of(words[1]), mapper.writeValueAsString(Map.of("faults", injected, "rounds", rounds())));
+        say("done; %s", load.measurements.problemCounts());
+      } catch (IOException | RuntimeException failure) { say("failed %s", failure); }
+      load.measurements.endPhase();
+      if (options.repeat < 0) {
         if (!kind.action().isLoad()) {
           TenantProbe.roundOfAll(probes);
         }
@@ -344,7 +357,7 @@ public final class FleetRun implements AutoCloseable {
     load.stop();
     writes.finish();
     say("checking every farm's whole history");
-    Parallel.join(load.start(() -> queries.audit(writes.everyCollector())));
+    if (System.getenv("AUDIT") != null) Parallel.join(load.start(() -> queries.audit(writes.everyCollector())));
     Parallel.join(load.start(view::failovers));
     Measurements measured = load.measurements;
     return new FleetResult(

@@ -150,9 +150,12 @@ final class TenantProbe {
       }
     }
     Parallel.join(acknowledgement).orThrow();
+    var said = new StringBuilder("probe " + start + " " + tenant.database() + " " + (Clock.now() - start) / 1000);
     for (Asked asked : all) {
       Parallel.join(asked.answer);
+      said.append(" " + (Clock.now() - start) / 1000);
     }
+    System.out.println(said);
     rounds.add(new Round(tenant.database(), since, Clock.now(), isFollowUp));
     return () -> {
       for (Asked asked : all) {

@@ -133,6 +133,7 @@ public final class Gateways implements AutoCloseable {
         failure = String.valueOf(lost.getMessage());
         pause = manners.pauseAfterNoReply(++unanswered, Clock.now() - start);
       }
+      if (manners.equals(Manners.PROBE)) System.out.println("try " + triedAt / 1000 + " " + (Clock.now() - triedAt) / 1000 + " " + NUMBERS.matcher(failure).replaceAll("N").replace(" ", "_"));
       retries.merge(NUMBERS.matcher(failure).replaceAll("N"), 1L, Long::sum);
       Clock.sleepUntil(Math.min(deadline, Clock.now() + pause));
       if (Clock.now() >= deadline) {

@@ -206,7 +206,7 @@ public final class MoveBudget {
     Intake intake = intakeOf(target);
     intake.isWanted = true;
     return admits(Cure.BALANCE, target)
-        && !(fitness.areCoresTight() && byRegion.size() >= AT_ONCE_ON_TIGHT_CORES)
+        && !(fitness.areCoresTight() && byRegion.size() >= io.tallow.model.K.d("moves.tight",8))
         && (intake.moving < intake.atOnce || isSaturated(owner));
   }
 

@@ -62,8 +62,8 @@ public final class Heirs {
    * there it does better than an emptier node, which has usually just started.
    */
   private int mostRegionsOfAnHeir() {
-    return fitness.areCoresTight()
-        ? 2 * state.regions().countOwned() / Math.max(1, state.regions().countOwners()) + 1
+    return fitness.areCoresTight() || io.tallow.model.K.d("heir.all",0) > 0
+        ? (int) (io.tallow.model.K.d("heir.cap",2) * state.regions().countOwned() / Math.max(1, io.tallow.model.K.d("heir.all",0) > 0 ? fitness.countStorageNodesInUse() : state.regions().countOwners())) + 1
         : Integer.MAX_VALUE;
   }
 
@@ -86,6 +86,7 @@ public final class Heirs {
             && fitness.canServe(home)
             && !state.isDraining(home)
             && !fitness.shouldStandAside(home.node().name())
+            && !(io.tallow.model.K.d("cold.weight",1) > 1 && fitness.areCoresTight() && fitness.isCold(home.node().name()))
             && (heir == null
                 || (!fitness.isCold(home.node().name())
                     && (!fitness.isAtEase(heir) || fitness.isAtEase(home))));
@@ -117,7 +118,7 @@ public final class Heirs {
     Predicate<Lease> warm = trusted.and(lease -> state.regions().countOwnedBy(lease.id()) > 0);
     Predicate<Lease> able = trusted.and(fitness::canServe);
     long needed =
-        WARM_FOR_EACH_COLD
+        (long) io.tallow.model.K.d("warm.each",4)
             * state.regions().ownersOfNothing().map(state.leases()::get).filter(able).count();
     OwnerChooser chooser =
         state.leases().all().stream().filter(able.and(warm)).limit(needed).count() == needed

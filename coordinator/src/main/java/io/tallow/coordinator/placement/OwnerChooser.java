@@ -47,6 +47,7 @@ public final class OwnerChooser {
     int regions;
     int taken;
     int room;
+    int weight = 1;
 
     Candidate(long lease, int regions) {
       this.lease = lease;
@@ -73,16 +74,18 @@ public final class OwnerChooser {
   private int share;
   private long roomSeen;
 
-  private OwnerChooser(ClusterState state, Predicate<Lease> allowed, int count) {
+  private final Fitness fitness;
+  private OwnerChooser(ClusterState state, Fitness fitness, Predicate<Lease> allowed, int count) {
+    this.fitness = fitness;
     this.state = state;
     this.allowed = allowed;
     spread = new TenantSpread(state.regions());
     unseen = state.regions().ownersEmptiestFirst();
     int owners = Math.max(1, state.regions().countOwners());
     average = (double) (state.regions().countOwned() + count) / owners;
-    ceiling = TOLERANCE * average + SLACK;
+    ceiling = io.tallow.model.K.d("tolerance",TOLERANCE) * average + SLACK;
     // No node takes much more than its share, so that many replay a failed node's log at once.
-    share = Math.max(SLACK, Math.ceilDiv(2 * count, owners));
+    share = Math.max(SLACK, Math.ceilDiv((int) io.tallow.model.K.d("share",2) * count, owners));
   }
 
   /**
@@ -94,17 +97,17 @@ public final class OwnerChooser {
     Predicate<Lease> able = wanted.and(fitness::canServe).and(lease -> state.roomOf(lease) > 0);
     Predicate<Lease> willing = able.and(lease -> !state.isDraining(lease));
     Predicate<Lease> steady = willing.and(lease -> fitness.isTrusted(lease.node().name()));
-    OwnerChooser chooser = firstWithRoom(state, List.of(steady, willing, able), count);
+    OwnerChooser chooser = firstWithRoom(state, fitness, List.of(steady, willing, able), count);
     if (chooser != null || !fitness.areDisksFull()) {
       return chooser;
     }
-    return firstWithRoom(state, List.of(wanted.and(fitness::canTakeRegions)), count);
+    return firstWithRoom(state, fitness, List.of(wanted.and(fitness::canTakeRegions)), count);
   }
 
   private static @Nullable OwnerChooser firstWithRoom(
-      ClusterState state, List<Predicate<Lease>> choices, int count) {
+      ClusterState state, Fitness fitness, List<Predicate<Lease>> choices, int count) {
     for (Predicate<Lease> allowed : choices) {
-      OwnerChooser chooser = new OwnerChooser(state, allowed, count);
+      OwnerChooser chooser = new OwnerChooser(state, fitness, allowed, count);
       if (chooser.seeRoomFor(Math.max(1, count))) {
         return chooser;
       }
@@ -273,6 +276,7 @@ public final class OwnerChooser {
       // A host's nodes fail over one by one, and must not all pick the same survivors.
       candidate.taken =
           (int) state.regions().openingOn(id).stream().filter(Region::isReplaying).count();
+      if (fitness.areCoresTight() && fitness.isCold(lease.node().name()) && 16 * (candidate.regions - candidate.taken) < average) candidate.weight = (int) io.tallow.model.K.d("cold.weight",1);
       candidate.room = state.roomOf(lease);
       roomSeen += candidate.room;
       seen.put(id, candidate);
@@ -288,6 +292,6 @@ public final class OwnerChooser {
   }
 
   private boolean mayTakeMore(Candidate candidate) {
-    return candidate.taken < share && candidate.room > 0;
+    return candidate.taken * candidate.weight < share && candidate.room > 0;
   }
 }

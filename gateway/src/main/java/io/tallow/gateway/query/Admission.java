@@ -39,7 +39,22 @@ final class Admission {
       return completedFuture(Done.DONE);
     }
     entered = true;
-    return admit(Kind.QUERY);
+    Kind kind = door.planning.kindOf(text);
+    return admit(kind).thenCompose(_ -> door.planning.enter(job, kind)).thenAccept(place -> {
+      planning = place;
+      if (io.tallow.model.K.d("charge", 0) > 0) job.received(130_000);
+      if (ended) planned();
+    });
+  }
+
+  private io.tallow.wire.fair.Window.Place planning;
+
+  void planned() {
+    if (planning != null) planning.release();
+  }
+
+  void spreads() {
+    door.planning.noteSpread(text);
   }
 
   /** Returns what the scan must wait for, or null if it may go at once. */
@@ -69,6 +84,7 @@ final class Admission {
       query.end(isAnswered);
     }
     ended = true;
+    planned();
     job.answered();
     if (pass != null && query != null && !job.isStopped()) {
       pass.finish();

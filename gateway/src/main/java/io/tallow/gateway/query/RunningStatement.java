@@ -227,6 +227,7 @@ final class RunningStatement {
     @Override
     void goOn(Object admitted) {
       waits--;
+      admission.planned();
       try {
         origin.principal().requireValid();
         hold(0);

@@ -94,6 +94,7 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
   }
 
   private CompletableFuture<Optional<List<ScanResult>>> pastTheDoor(List<Route> regions) {
+    if (regions.size() > MOST_REGIONS_OF_SMALL) statement.admission().spreads();
     boolean isWide = plan.readsEverySeries() && regions.size() > MOST_REGIONS_OF_SMALL;
     CompletableFuture<?> admitted = statement.admission().scan(isWide);
     return admitted == null ? send(regions) : admitted.thenCompose(_ -> send(regions));

@@ -77,6 +77,7 @@ public final class Door {
   private final Lane admin;
   private final HeavyQueries heavyQueries;
   private final Lateness lateness;
+  public final Planning planning;
 
   /** How many live requests have lately been under way together. */
   private double liveAtOnce;
@@ -93,6 +94,7 @@ public final class Door {
     wideQueries = new Lane(BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
     admin = new Lane(LIVE_STAY_NANOS, ADMIN_PLACES, ADMIN_PLACES, ADMIN_PLACES);
     heavyQueries = new HeavyQueries(loop);
+    planning = new Planning(loop);
     lateness = new Lateness(loop, LIVE_STAY_NANOS);
     lastTimelyEntry = loop.nanoTime() - BULK_STAY_NANOS;
   }
@@ -102,7 +104,7 @@ public final class Door {
     Lane lane =
         switch (kind) {
           case WRITE -> writes;
-          case QUERY -> queries;
+          case QUERY, SPREAD_QUERY -> queries;
           case BACKLOG -> backlogs;
           case WIDE_QUERY -> wideQueries;
         };
@@ -191,6 +193,7 @@ public final class Door {
 
     /** The storage nodes have done its work, so its time tells how busy the cluster is. */
     public void finish() {
+      lane.usual *= loop.nanoTime() - enteredAt > lane.usual ? 1.1 : 1 / 1.1;
       if (job.hasWaitedForOwner()) {
         leave();
       } else if (!ended) {
@@ -249,7 +252,7 @@ public final class Door {
       boolean allAreBehind = liveLinesBehind() > 0;
       long starving = lane.window.linesBehindBy(allAreBehind ? 0 : BULK_STAY_NANOS);
       double needed =
-          starving == 0 ? 0 : kind == Kind.BACKLOG ? starving + 1 : LEAST_FOR_STARVING_QUERIES;
+          starving == 0 ? 0 : kind == Kind.BACKLOG ? Math.min(io.tallow.model.K.d("backlog.most",99), starving + 1) : LEAST_FOR_STARVING_QUERIES;
       boolean isBusy = lateness.isStrained() || !writes.hasRoom() || !queries.hasRoom();
       if (lane.limit < needed) {
         lane.setLimit(Math.min(needed, lane.limit + 1));
@@ -268,7 +271,7 @@ public final class Door {
             lane.limit
                 + (alone ? 1 : Math.min(1, (double) (now - lane.changedAt) / BULK_STAY_NANOS)));
       }
-      if (lane.limit < BULK_PLACES && place.hasWaited()) {
+      if (lane.limit < BULK_PLACES && place.hasWaited() && !(io.tallow.model.K.d("wide.places",0) > 0 && lane.window.linesBehindBy(0) > 2)) {
         // On full cores most of a query's time is spent in queues, where it harms nobody.
         long cost =
             job.usedElsewhereNanos() == 0
@@ -309,6 +312,7 @@ public final class Door {
     boolean watching;
     int leastPlaces = BULK_PLACES;
     long hadRoomAt;
+    double usual = 1e7;
 
     /** What the network and the disks take for a request that meets no other. */
     long quickest = Long.MAX_VALUE;
@@ -346,6 +350,8 @@ public final class Door {
     void endOverstays() {
       watching = true;
       long now = loop.nanoTime();
+      resize();
+      long stayNanos = isLive(this) ? Math.clamp((long) (io.tallow.model.K.d(equals(queries) ? "q.stay" : "w.stay",0) * usual), this.stayNanos, 2_500_000_000L) : (long) (this.stayNanos * io.tallow.model.K.d("bulk.stay",1));
       while (!inside.isEmpty() && now - inside.getFirst().enteredAt >= stayNanos) {
         inside.getFirst().overstay();
       }
@@ -375,7 +381,9 @@ public final class Door {
     }
 
     void resize() {
-      window.resize(Math.max(leastPlaces, (long) limit));
+      long extra = equals(wideQueries) && window.linesBehindBy(0) > 2 ? (long) io.tallow.model.K.d("wide.places",0) : 0;
+      long most = equals(queries) ? (long) io.tallow.model.K.d("q.most",999) : equals(writes) ? (long) io.tallow.model.K.d("w.most",999) : 999;
+      window.resize(Math.max(extra, Math.min(most, Math.max(leastPlaces, (long) limit))));
     }
 
     /**

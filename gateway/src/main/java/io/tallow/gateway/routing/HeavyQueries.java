@@ -158,7 +158,7 @@ public final class HeavyQueries {
   }
 
   /** Texts that differ only in their numbers and quoted values have one shape. */
-  private static int shapeOf(String text) {
+  static int shapeOf(String text) {
     int hash = 0;
     boolean quoted = false;
     boolean inName = false;

@@ -114,6 +114,7 @@ final class ReadDelivery<R, T> {
   private final Runnable check = this::check;
   private Loop.@Nullable Timer nextCheck;
   private int unsettled;
+  private long startedAt;
   private int held;
 
   /** Answers whose check has not begun. */
@@ -153,6 +154,7 @@ final class ReadDelivery<R, T> {
 
   CompletableFuture<Optional<List<T>>> start() {
     underWay.add(this);
+    startedAt = loop.nanoTime();
     checkAfter(context.patience().remaining());
     job.whenStopped(check);
     if (!links.doubted().isEmpty()) {
@@ -278,6 +280,7 @@ final class ReadDelivery<R, T> {
       return false;
     }
     ended = true;
+    if (parts.size() > 8 && loop.nanoTime() - job.arrival() > 500_000_000L) System.err.println("RD " + loop.wallNanos() / 1000000 + " " + job.tenant() + " " + job.id() + " before " + (startedAt - job.arrival()) / 1000000 + " held " + job.heldUpNanos() / 1000000 + " took " + (loop.nanoTime() - startedAt) / 1000000 + " left " + unsettled + " of " + parts.size() + " unconf " + unconfirmed + " pauses " + pauses + " " + (job.reason() == null ? "-" : "stopped"));
     underWay.remove(this);
     requireNonNull(nextCheck).cancel();
     job.forgetWhenStopped(check);

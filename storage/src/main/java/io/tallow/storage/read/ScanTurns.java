@@ -23,7 +23,7 @@ final class ScanTurns extends RestingTurns {
         loop,
         workers,
         job,
-        isWide ? FREE_NANOS_OF_WIDE : FREE_NANOS_OF_NARROW,
+        (long) (io.tallow.model.K.d("scan.free",1) * (isWide ? FREE_NANOS_OF_WIDE : FREE_NANOS_OF_NARROW)),
         budget::restOfLargeScan);
   }
 }

@@ -56,6 +56,7 @@ public final class Scans {
   private final SharedLoop loop;
   private final Sequels sequels;
   private int running;
+  private final io.tallow.wire.fair.Window small;
 
   public Scans(
       Services services,
@@ -72,6 +73,7 @@ public final class Scans {
     this.hasRoom = hasRoom;
     this.loop = new SharedLoop(services.loop());
     sequels = new Sequels(services);
+    small = new io.tallow.wire.fair.Window(services.loop(), 1000, "behind");
   }
 
   /** Cancelling the future stops the scan. */
@@ -108,6 +110,7 @@ public final class Scans {
     Stage stage = Stage.PIN;
     Loop.Timer timer = () -> {};
     long pinnedAt;
+    long pinNanos;
 
     /** The latest write that was staged when the scan arrived, or 0. */
     long awaitedWrite;
@@ -146,12 +149,29 @@ public final class Scans {
       timer = after(request.caller().waitMillis(), this::endPatience);
       CompletableFuture<?> readable = regions.readable(request.targets());
       if (readable.state() == State.SUCCESS) {
-        turns.execute(this);
+        enter();
       } else {
-        readable.whenComplete(
-            (_, failure) -> turns.execute(failure == null ? this : () -> fail(failure)));
+        readable.whenComplete((_, failure) -> {
+          if (failure == null) enter(); else turns.execute(() -> fail(failure));
+        });
       }
       return this;
+    }
+
+    io.tallow.wire.fair.Window.Place place;
+
+    void enter() {
+      if (request.gatewayConfirms() || !Region.namesKeys(request.plan())) {
+        turns.execute(this);
+        return;
+      }
+      small.resize(services.background().crowding() > io.tallow.model.K.d("scan.crowd",2) ? (long) io.tallow.model.K.d("scan.places",1000) : 1000);
+      checked = Outcome.BUSY;
+      small.enter(job, io.tallow.wire.fair.Window.Kind.QUERY, 1, Duration.ofSeconds(5)).whenComplete((given, failure) -> {
+        place = given;
+        checked = Outcome.NOT_SERVING;
+        turns.execute(failure == null ? this : () -> fail(failure));
+      });
     }
 
     @Override
@@ -238,6 +258,7 @@ public final class Scans {
                 ? region.store().pin()
                 : region.snapshots().require(request.snapshot()).pin());
       }
+      pinNanos = services.loop().nanoTime();
       pinnedAt = services.clock().agreedNanos();
       unconfirmed = request.gatewayConfirms() ? log.openLog() : null;
       stillOwner = unconfirmed == null ? log.confirmOpen() : null;
@@ -374,7 +395,9 @@ public final class Scans {
     }
 
     void stopWork() {
+      if (!hasStoppedWork && !Region.namesKeys(request.plan()) && services.loop().nanoTime() - job.arrival() > 200_000_000L) System.err.println("SC " + services.loop().wallNanos() / 1000000 + " " + job.tenant() + " " + job.id() + " pin " + (pinNanos == 0 ? -1 : (pinNanos - job.arrival()) / 1000000) + " took " + (services.loop().nanoTime() - job.arrival()) / 1000000 + " used " + job.usedNanos() / 1000000 + " regions " + request.targets().size() + " " + checked + " " + (rows == null ? null : rows.state()) + " " + request.plan().readsEverySeries());
       hasStoppedWork = true;
+      if (place != null) place.release();
       while (!snapshots.isEmpty()) {
         snapshots.removeLast().close();
       }

@@ -37,7 +37,7 @@ final class Sequels {
 
   /** Takes the snapshots out of their list, if it takes the work. */
   void start(Engine.Sequel sequel, String tenant, List<RegionStore.Snapshot> snapshots) {
-    if (running < MOST) {
+    if (running < io.tallow.model.K.d("sequels",MOST)) {
       running++;
       List<RegionStore.Snapshot> held = List.copyOf(snapshots);
       snapshots.clear();

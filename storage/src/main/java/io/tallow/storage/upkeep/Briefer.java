@@ -138,7 +138,7 @@ public final class Briefer {
   /** An idle host begins half of its regions in a tick, and a full one a hundredth. */
   private boolean mayBegin() {
     return firstBriefings++
-        < services.background().claim(Background.HEIR) * regions.all().size() / 2;
+        < services.background().claim(Background.HEIR) * regions.all().size() / 2 - io.tallow.model.K.d("brief.less",0);
   }
 
   private CompletableFuture<Boolean> send(Address heir, List<HeirProgress> due, boolean urgent) {

@@ -65,7 +65,7 @@ final class FlushPolicy {
     long sum = 0;
     for (long tail : tails) {
       sum += tail;
-      if (sum > MOST_TAIL_BYTES) {
+      if (sum > io.tallow.model.K.d("tail.mb",48) * (1 << 20)) {
         return tail;
       }
     }
@@ -102,7 +102,7 @@ final class FlushPolicy {
    */
   boolean isUrgent(Region region) {
     LogTail tail = region.tail();
-    long budget = config.unflushedLimit() / 2;
+    long budget = (long) (config.unflushedLimit() * io.tallow.model.K.d("urgent",.5));
     return engine.unflushedBytes() > budget
         || (tail.bytes() > config.flushBytes()
             && tail.bytes() > region.store().activeSeries() * LOG_BYTES_PER_SERIES)
@@ -179,7 +179,7 @@ final class FlushPolicy {
 
   /** {@code patience} is about 1, and keeps regions from falling due together. */
   boolean isDue(Region region, long dirtyNanos, double patience) {
-    double usual = region.tail().isInherited() ? INHERITED_SHARE_OF_AGE : 1;
+    double usual = region.tail().isInherited() ? io.tallow.model.K.d("inherited.age",INHERITED_SHARE_OF_AGE) : 1;
     double share = patience * Math.min(usual, shareOfAge(region));
     return isUrgent(region) || dirtyNanos > config.flushAge().toNanos() * share;
   }

@@ -31,7 +31,7 @@ final class Warmer {
   }
 
   void add(Region region) {
-    waiting.add(new Cold(region, loop.nanoTime() + DELAY.toNanos()));
+    waiting.add(new Cold(region, loop.nanoTime() + (long) (1e9 * io.tallow.model.K.d("warm.delay",3))));
   }
 
   void startNext() {

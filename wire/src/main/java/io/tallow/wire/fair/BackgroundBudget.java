@@ -45,6 +45,10 @@ public final class BackgroundBudget {
     otherLoadAt = loop.nanoTime() - PERIOD.toNanos();
   }
 
+  public double crowding() {
+    return gauge.crowding();
+  }
+
   /** Whether the host is below its peak. */
   public boolean hasIdleCores() {
     return gauge.crowding() < 1;

@@ -61,7 +61,8 @@ final class FairQueue {
       synchronized (FairQueue.this) {
         free += amount;
         tenant.held -= amount;
-        tenant.used += Math.max(1, cost);
+        double weight = io.tallow.model.K.d("weigh", 0) * (tenants.size() - 1.0) * tenant.turns / allTurns--;
+        tenant.used += Math.max(1, (long) (cost / Math.max(1, weight)));
         rank.used += Math.max(1, cost);
         if (--tenant.turns == 0) {
           tenants.remove(job.tenant());
@@ -110,6 +111,7 @@ final class FairQueue {
   private final Queue<Turn> unwinding = new ArrayDeque<>();
   private long free;
   private long floor;
+  private long allTurns;
   private long turns;
   private boolean sweeping;
 
@@ -128,6 +130,7 @@ final class FairQueue {
   synchronized void add(Job job, Consumer<Turn> use) {
     Turn turn = new Turn(job, use);
     turn.tenant.turns++;
+    allTurns++;
     turn.tenant.used = Math.max(turn.tenant.used, floor);
     turn.rank.used = Math.max(turn.rank.used, turn.tenant.floor);
     turn.rank.waiting.add(turn);

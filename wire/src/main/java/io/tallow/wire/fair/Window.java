@@ -36,6 +36,7 @@ public final class Window {
     WRITE,
     BACKLOG,
     QUERY,
+    SPREAD_QUERY,
     WIDE_QUERY;
 
     /** A large farm's regular batch is smaller than this. */
@@ -259,10 +260,15 @@ public final class Window {
     if (held < capacity) {
       long now = loop.nanoTime();
       long longLine = passesAt - now > 0 ? LONG_PASSING_LINE_NANOS : LONG_LINE_NANOS;
+      if (io.tallow.model.K.d("spread", 0) > 1) {
+        for (Line line : round) {
+          if (line.name.kind() == Kind.SPREAD_QUERY && fits(line.waiting.getFirst())) return line.waiting.getFirst();
+        }
+      }
       for (Line line : round) {
         Place oldest = line.waiting.getFirst();
         boolean isLong = now - oldest.askedAt > longLine;
-        Place place = isLong && line.name.kind().isQuery() ? line.waiting.getLast() : oldest;
+        Place place = isLong && line.name.kind().isQuery() && (line.name.kind() == Kind.QUERY || io.tallow.model.K.d("wide.fifo",0) == 0) ? line.waiting.getLast() : oldest;
         if (fits(place)) {
           if (line.held == 0 || line.held + place.amount <= shareOf(line)) {
             return place;

@@ -85,7 +85,7 @@ public final class Presence {
   }
 
   public CompletableFuture<PeerRequest.Life> identify() {
-    return CompletableFuture.completedFuture(new PeerRequest.Life(state.get().bootId()));
+    return CompletableFuture.completedFuture(new PeerRequest.Life(state.get().bootId(), false));
   }
 
   public CompletableFuture<Probe.Reply> answer(Probe probe) {

@@ -114,6 +114,11 @@ public final class Fitness {
     return health.tight;
   }
 
+  /** Whether the node would need many seconds for the first run of its code. */
+  public boolean warmsUpSlowly(String node) {
+    return areCoresTight() && isCold(node);
+  }
+
   /** Whether a lease could take on more work than it must. */
   public boolean isAtEase(Lease lease) {
     return canServe(lease)

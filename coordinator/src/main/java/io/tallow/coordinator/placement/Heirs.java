@@ -86,6 +86,7 @@ public final class Heirs {
             && fitness.canServe(home)
             && !state.isDraining(home)
             && !fitness.shouldStandAside(home.node().name())
+            && !fitness.warmsUpSlowly(home.node().name())
             && (heir == null
                 || (!fitness.isCold(home.node().name())
                     && (!fitness.isAtEase(heir) || fitness.isAtEase(home))));

@@ -34,6 +34,15 @@ public final class OwnerChooser {
 
   public static final int SLACK = 8;
 
+  /**
+   * On full cores, a node that has served next to nothing since its start opens regions last of
+   * all. A few still go to it, and warm it for the next failover. See
+   * journal/the-order-of-a-recovery.md.
+   */
+  private static final int COST_ON_A_COLD_NODE = 4;
+
+  private static final double SHARE_THAT_WARMS = 1 / 16.0;
+
   /** A tenant on its usual most nodes fits into so many. */
   private static final int FEW_CELLS = 4;
 
@@ -47,6 +56,7 @@ public final class OwnerChooser {
     int regions;
     int taken;
     int room;
+    int costOfARegion = 1;
 
     Candidate(long lease, int regions) {
       this.lease = lease;
@@ -55,6 +65,7 @@ public final class OwnerChooser {
   }
 
   private final ClusterState state;
+  private final Fitness fitness;
   private final Predicate<Lease> allowed;
   private final Iterator<Long> unseen;
   private final Set<Long> looked = new HashSet<>();
@@ -73,8 +84,9 @@ public final class OwnerChooser {
   private int share;
   private long roomSeen;
 
-  private OwnerChooser(ClusterState state, Predicate<Lease> allowed, int count) {
+  private OwnerChooser(ClusterState state, Fitness fitness, Predicate<Lease> allowed, int count) {
     this.state = state;
+    this.fitness = fitness;
     this.allowed = allowed;
     spread = new TenantSpread(state.regions());
     unseen = state.regions().ownersEmptiestFirst();
@@ -94,17 +106,17 @@ public final class OwnerChooser {
     Predicate<Lease> able = wanted.and(fitness::canServe).and(lease -> state.roomOf(lease) > 0);
     Predicate<Lease> willing = able.and(lease -> !state.isDraining(lease));
     Predicate<Lease> steady = willing.and(lease -> fitness.isTrusted(lease.node().name()));
-    OwnerChooser chooser = firstWithRoom(state, List.of(steady, willing, able), count);
+    OwnerChooser chooser = firstWithRoom(state, fitness, List.of(steady, willing, able), count);
     if (chooser != null || !fitness.areDisksFull()) {
       return chooser;
     }
-    return firstWithRoom(state, List.of(wanted.and(fitness::canTakeRegions)), count);
+    return firstWithRoom(state, fitness, List.of(wanted.and(fitness::canTakeRegions)), count);
   }
 
   private static @Nullable OwnerChooser firstWithRoom(
-      ClusterState state, List<Predicate<Lease>> choices, int count) {
+      ClusterState state, Fitness fitness, List<Predicate<Lease>> choices, int count) {
     for (Predicate<Lease> allowed : choices) {
-      OwnerChooser chooser = new OwnerChooser(state, allowed, count);
+      OwnerChooser chooser = new OwnerChooser(state, fitness, allowed, count);
       if (chooser.seeRoomFor(Math.max(1, count))) {
         return chooser;
       }
@@ -273,6 +285,10 @@ public final class OwnerChooser {
       // A host's nodes fail over one by one, and must not all pick the same survivors.
       candidate.taken =
           (int) state.regions().openingOn(id).stream().filter(Region::isReplaying).count();
+      if (fitness.warmsUpSlowly(lease.node().name())
+          && candidate.regions - candidate.taken < SHARE_THAT_WARMS * average) {
+        candidate.costOfARegion = COST_ON_A_COLD_NODE;
+      }
       candidate.room = state.roomOf(lease);
       roomSeen += candidate.room;
       seen.put(id, candidate);
@@ -288,6 +304,6 @@ public final class OwnerChooser {
   }
 
   private boolean mayTakeMore(Candidate candidate) {
-    return candidate.taken < share && candidate.room > 0;
+    return candidate.taken * candidate.costOfARegion < share && candidate.room > 0;
   }
 }

@@ -94,6 +94,7 @@ final class PaperFleet implements Network {
   boolean hostsTellTime;
   boolean copiesNeverEnd;
   boolean openingsNeverEnd;
+  boolean coresAreTight;
   long storedBytesARegion;
   int hostsThatReportLoad = Integer.MAX_VALUE;
   long probes;

@@ -52,8 +52,13 @@ class AsOfBoundsTest {
           (SELECT min(time) AS b FROM fleet) f ASOF JOIN fleet p ON p.time <= now() AND p.time > b @ 2
           (SELECT time_bucket('1 min', time) AS b FROM fleet WHERE power = 1 GROUP BY 1) f ASOF JOIN fleet p ON p.time <= now() AND p.time > b @ 2
           (SELECT time AS b FROM fleet WHERE power = 1 UNION ALL SELECT time FROM fleet WHERE power = 9) f ASOF JOIN fleet p ON p.time <= now() AND p.time > b @ 2
-          FARMS ASOF JOIN fleet p ON p.time BETWEEN since AND now() @ 3
-          FARMS ASOF JOIN fleet p ON p.farm = v.farm AND p.time BETWEEN since AND (SELECT now()) @ 3
+          FARMS ASOF JOIN fleet p ON p.time BETWEEN since AND now() @ 1
+          FARMS ASOF JOIN fleet p ON p.time >= since AND p.time BETWEEN '2020-01-01' AND now() @ 1
+          FARMS ASOF JOIN fleet p ON p.time >= since AND p.time < now() AND extract(hour FROM p.time) BETWEEN 0 AND 23 @ 1
+          (SELECT min(time) AS b FROM fleet) f CROSS JOIN FARMS ASOF JOIN fleet p ON p.time > b AND power <= length(v.farm) @ 2
+          FARMS CROSS JOIN LATERAL (SELECT b FROM (SELECT min(time) AS b FROM fleet WHERE farm = v.farm) m, (VALUES (1)) o) f ASOF JOIN fleet p ON p.time > b AND power <= length(v.farm) @ 2
+          FARMS ASOF JOIN fleet p ON power <= length(v.farm) AND p.time <= (SELECT now()) @ 3
+          FARMS ASOF JOIN fleet p ON p.farm = v.farm AND p.time BETWEEN since AND (SELECT now()) @ 1
           FARMS ASOF JOIN fleet p ON p.time <= now() AND power <= length(v.farm) AND p.time >= since @ 3
           (SELECT min(time) AS b FROM fleet) f ASOF JOIN fleet p ON p.time BETWEEN b AND now() @ 1
           FARMS ASOF JOIN fleet p ON power > 0 AND p.time <= (SELECT now()) @ 3
@@ -99,20 +104,20 @@ class AsOfBoundsTest {
       quoteCharacter = '`',
       textBlock =
           """
-          FARMS @ VALUE
-          FARMS @ (SELECT VALUE)
-          FARMS @ (SELECT max(VALUE) FROM fleet)
-          FARMS @ CASE WHEN EXISTS (SELECT FROM fleet) THEN VALUE END
-          FARMS @ outside
-          FARMS CROSS JOIN (SELECT VALUE AS c) t @ c
-          FARMS CROSS JOIN (SELECT VALUE AS c) t @ (SELECT c)
-          (SELECT *, (SELECT max(VALUE) FROM fleet) AS c FROM FARMS) v @ c
-          (SELECT DISTINCT *, VALUE AS c FROM FARMS) v @ c
-          (SELECT *, VALUE AS c FROM FARMS UNION ALL SELECT *, VALUE FROM FARMS WHERE farm = 'b') v @ c
-          FARMS LEFT JOIN (SELECT VALUE AS c) t ON true @ c
-          FARMS CROSS JOIN (SELECT max(VALUE) AS c FROM fleet) t @ c
+          FARMS @ VALUE @ true
+          FARMS @ (SELECT VALUE) @ false
+          FARMS @ (SELECT max(VALUE) FROM fleet) @ false
+          FARMS @ CASE WHEN EXISTS (SELECT FROM fleet) THEN VALUE END @ false
+          FARMS @ outside @ false
+          FARMS CROSS JOIN (SELECT VALUE AS c) t @ c @ true
+          FARMS CROSS JOIN (SELECT VALUE AS c) t @ (SELECT c) @ false
+          (SELECT *, (SELECT max(VALUE) FROM fleet) AS c FROM FARMS) v @ c @ false
+          (SELECT DISTINCT *, VALUE AS c FROM FARMS) v @ c @ false
+          (SELECT *, VALUE AS c FROM FARMS UNION ALL SELECT *, VALUE FROM FARMS WHERE farm = 'b') v @ c @ false
+          FARMS LEFT JOIN (SELECT VALUE AS c) t ON true @ c @ false
           """)
-  void aFilterByAValueThatDependsOnNoRowChangesNothing(String left, String spelling) {
+  void aFilterByAValueThatDependsOnNoRowChangesNothing(
+      String left, String spelling, boolean isWrittenOut) {
     Map<String, String> joins =
         Map.of(
             "p.time <= checked", "3",
@@ -136,7 +141,13 @@ class AsOfBoundsTest {
                     .formatted(left, String.join(" AND ", on))
                     .replace("FARMS", FARMS)
                     .replaceAll("VALUE\\b", value);
-            assertThat(client.run(query)).as(query).containsExactly(power);
+            boolean couldDecide =
+                !isWrittenOut && place == 0 && filter.contains("time") && !join.contains("time");
+            if (couldDecide) {
+              assertThat(client.failure(query)).as(query).hasMessageContaining("which constant");
+            } else {
+              assertThat(client.run(query)).as(query).containsExactly(power);
+            }
           }
         }));
   }
@@ -146,6 +157,7 @@ class AsOfBoundsTest {
       strings = {
         "power > (SELECT 0) AND p.time <= now()",
         "power > (SELECT 0) AND p.time <= (SELECT now())",
+        "p.time >= (SELECT min(time) FROM fleet) AND power <= length(v.farm)",
         "p.time <= (SELECT now()) AND power <= length(v.farm)"
       })
   void aJoinIsRefusedIfEitherInequalityCouldBeTheFilter(String on) {

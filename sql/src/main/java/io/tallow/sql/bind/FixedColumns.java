@@ -14,7 +14,8 @@ import java.util.function.Predicate;
 
 /**
  * Tells which columns of some rows depend on no row: those of an outer query, and those that are
- * computed from such columns, from constants and from subqueries that read nothing else.
+ * computed from such columns, from constants and from subqueries that read nothing else. An
+ * aggregate in FROM belongs to its row, even if that is the only one.
  */
 final class FixedColumns {
   private final Predicate<Column> isOuter;
@@ -62,8 +63,6 @@ final class FixedColumns {
       case Node.Join join -> {
         if (join.kind() == Node.Kind.SINGLE || join.kind() == Node.Kind.MARK) {
           addSubquery(join);
-        } else if (isTotal(join.left()) != isTotal(join.right()) && !join.isDependent()) {
-          addTotals(isTotal(join.left()) ? join.left() : join.right());
         }
       }
       case Node.Table _, Node.Values _, Node.Filter _, Node.Top _, Node.Let _ -> {}
@@ -74,27 +73,6 @@ final class FixedColumns {
   private void addIfFixed(Column column, Expression value) {
     if (isFixed(value)) {
       computed.add(column);
-    }
-  }
-
-  /** Whether it is one row by its form, as {@code SELECT min(power) FROM fleet} is. */
-  private static boolean isTotal(Node rows) {
-    return switch (rows) {
-      case Node.Group group -> group.keys().isEmpty();
-      case Node.Filter _, Node.Compute _ -> isTotal(Nodes.inputs(rows).getFirst());
-      default -> rows.equals(Node.ONE_ROW);
-    };
-  }
-
-  /** Beside other rows, such a row stands for scalar subqueries. */
-  private void addTotals(Node total) {
-    if (total instanceof Node.Group group) {
-      computed.addAll(group.reductions().keySet());
-    } else {
-      Nodes.inputs(total).forEach(this::addTotals);
-    }
-    if (total instanceof Node.Compute compute) {
-      compute.values().forEach(this::addIfFixed);
     }
   }
 

@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Binds one join of FROM. */
 final class JoinBinder {
@@ -193,28 +192,13 @@ final class JoinBinder {
     }
     Node.Join join = outer(Node.Kind.LEFT, left.node(), right.node());
     Comparison bound =
-        new NearestBound(
-                left, right, join, fixedPlaces(), inBetween(written.on()), clause.scope()::isOuter)
-            .find();
+        new NearestBound(left, right, join, fixedPlaces(), clause.scope()::isOuter).find();
     List<RowOrder> order = List.of(new RowOrder(bound.left(), bound.isBelow(), false));
     if (written.kind() == From.JoinKind.LEFT) {
       return join.nearest(order, null);
     }
     Column found = scope.ids().next(ValueType.BOOLEAN);
     return Nodes.where(join.nearest(order, found), List.of(found));
-  }
-
-  /** The columns that a condition reads in the upper ends of its BETWEENs. */
-  private Set<Column> inBetween(@Nullable Syntax condition) {
-    Set<Column> columns = new HashSet<>();
-    if (condition instanceof Syntax.Operator both && both.symbol().equals("and")) {
-      if (both.isBetween()) {
-        Syntax end = both.operands().getLast();
-        return Expressions.columns(List.of(clause.binder("JOIN/ON").bind(end)));
-      }
-      both.operands().forEach(each -> columns.addAll(inBetween(each)));
-    }
-    return columns;
   }
 
   private List<Name> commonNames() {

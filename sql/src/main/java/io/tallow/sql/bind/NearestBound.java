@@ -62,24 +62,20 @@ final class NearestBound {
   private final Predicate<Column> isRight;
   private final List<Expression> conditions = new ArrayList<>();
   private final List<Bound> bounds = new ArrayList<>();
-  private final Set<Column> inBetween;
 
   /**
    * Takes the join with the subqueries of ON attached to its sides.
    *
    * @param constants the columns that were made of the left side's constants
-   * @param inBetween the columns that ON reads in the upper end of a BETWEEN
    */
   NearestBound(
       Relation left,
       Relation right,
       Node.Join join,
       Map<Column, Expression> constants,
-      Set<Column> inBetween,
       Predicate<Column> isOuter) {
     this.left = left;
     this.join = join;
-    this.inBetween = inBetween;
     ends = new NearerEnd(left, right);
     fixed = new FixedColumns(join.left(), isOuter);
     isRight = Nodes.of(join.right());
@@ -167,15 +163,14 @@ final class NearestBound {
 
   /**
    * Whether a constant time may be meant to decide, in place of a bound that is of no time. In
-   * {@code p.time <= (SELECT ...) AND p.wind <= f.wind}, either one could be the filter.
+   * {@code p.time <= (SELECT ...) AND p.wind <= f.wind}, either one could be the filter. A time
+   * that is written out, as {@code now()} is, only filters.
    */
   private static boolean rivals(Bound time, Bound first) {
     return time.isOfTime()
         && !first.isOfTime()
         && (first.origin == Origin.ELSEWHERE
-            || (time.position < first.position
-                && time.test.isBelow()
-                && time.origin != Origin.LITERAL));
+            || (time.position < first.position && Expressions.reads(time.test.right(), _ -> true)));
   }
 
   /** The bounds that limit the same columns as this one. */
@@ -185,14 +180,14 @@ final class NearestBound {
 
   /**
    * In {@code p.time <= now() AND p.time >= f.commissioned}, the join looks back from the constant.
-   * It does not if the start is written first, other than in a BETWEEN, or is from a table's time.
+   * It does not if the start is written first, as in a BETWEEN, or is from a table's time.
    */
   private boolean endsRange(Bound end, List<Bound> highest) {
     List<Bound> starts = alike(end, highest);
     return end.isOfTime()
         && end.test.isBelow()
         && !starts.isEmpty()
-        && (end.position < starts.getFirst().position || inBetween.containsAll(end.limited()))
+        && end.position < starts.getFirst().position
         && starts.stream()
             .allMatch(each ->
                 each.isOfTime() && !each.test.isBelow() && !isFromRowsTime(each.test.right()));

@@ -426,6 +426,16 @@ class NanosecondsTest {
           SELECT v, total FROM t JOIN (SELECT 'all' AS k, time, sum(v) AS total FROM t GROUP BY 1, 2) g USING (time) @ 1:1 2:6 3:3 4:6
           SELECT v, total FROM t JOIN (SELECT k > '' AS named, time, sum(v) AS total FROM t GROUP BY 1, 2) g ON g.time = t.time AND named = true @ 1:1 2:6 3:3 4:6
           SELECT v, total FROM t JOIN (SELECT time AT TIME ZONE 'Asia/Tokyo' AS shown, sum(v) AS total FROM t GROUP BY 1) g ON shown = time AT TIME ZONE 'Asia/Tokyo' @ 1:1 2:6 3:3 4:6
+          WITH g AS (TOTALS) SELECT a.total AS v, b.total FROM g a LEFT JOIN g b ON b.time = a.time + INTERVAL '1 microsecond' @ 1:6 2:3 4:3 3:
+          WITH g AS (TOTALS), h AS (SELECT * FROM g WHERE total > 0) SELECT a.total AS v, b.total FROM h a LEFT JOIN h b ON b.time = a.time + INTERVAL '1 microsecond' WHERE EXISTS (SELECT FROM g) @ 1:6 2:3 4:3 3:
+          SELECT v, total FROM t JOIN (SELECT time, max(total) AS total FROM (TOTALS) u GROUP BY time) g USING (time) @ 1:1 2:6 3:3 4:6
+          WITH u AS (TOTALS) SELECT v, total FROM t JOIN (SELECT time, max(total) AS total FROM u GROUP BY time) g USING (time) WHERE v IN (SELECT total FROM u) @ 1:1 2:6 3:3 4:6
+          SELECT v, total FROM t JOIN (SELECT DISTINCT ON (time) * FROM (TOTALS) u ORDER BY time, total) g USING (time) @ 1:1 2:6 3:3 4:6
+          SELECT v, total FROM t JOIN (TOTALS) g ON g.time IS NOT DISTINCT FROM t.time @ 1:1 2:6 3:3 4:6
+          SELECT v, total FROM t JOIN (SELECT time, v % 2 AS odd, sum(v) AS total FROM t GROUP BY 1, 2) g ON g.time = t.time AND odd IS NOT DISTINCT FROM v % 2 @ 1:1 2:6 3:3 4:6
+          SELECT v, total FROM t JOIN (SELECT time, odd, sum(v) AS total FROM (SELECT DISTINCT *, v % 2 AS odd FROM t) u WHERE odd = 0 GROUP BY 1, 2) g USING (time) @ 2:6 4:6
+          SELECT v, total FROM t, LATERAL (SELECT sum(v) AS total FROM t u WHERE u.time = t.time GROUP BY u.time) g @ 1:1 2:6 3:3 4:6
+          SELECT v, total FROM t JOIN (SELECT time, sum(v) AS total FROM t GROUP BY ROLLUP (time)) g USING (time) @ 1:1 2:6 3:3 4:6
           SELECT v, total FROM copied JOIN (TOTALS) g USING (time) @ 9:6
           SELECT v, total FROM t JOIN (SELECT time, max(v % 2) AS total FROM t GROUP BY time) g ON g.time = t.time AND total = v % 2 @ 1:1 2:0 3:1 4:0
           SELECT v, v AS total FROM t JOIN (SELECT time, min(v) AS v FROM t GROUP BY time) g USING (time, v) @ 1:1 2:2 3:3 4:4
@@ -440,6 +450,14 @@ class NanosecondsTest {
             + query.replace("TOTALS", "SELECT time, sum(v) AS total FROM t GROUP BY time"));
     assertThat(column("SELECT concat(v, ':', total) FROM shares"))
         .containsExactlyInAnyOrder((Object[]) expected.split(" "));
+  }
+
+  @Test
+  void randomGroupsCannotBeBothExactAndLookedUp() {
+    assertThatThrownBy(() ->
+            run(
+                "CREATE TABLE pairs AS WITH g AS (SELECT time, sum(v) + random() AS s FROM t GROUP BY time) SELECT a.s, b.s AS other FROM g a LEFT JOIN g b USING (time)"))
+        .hasMessageContaining("random or recursive WITH query");
   }
 
   @Test

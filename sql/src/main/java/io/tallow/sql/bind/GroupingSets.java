@@ -71,6 +71,14 @@ final class GroupingSets {
     return Node.Join.of(Node.Kind.FULL, groups, numbers(emptySet, Set::isEmpty), List.of(same));
   }
 
+  /** Whether a key is the one that {@link #plan} adds, by which the others turn to null. */
+  static boolean isSetOf(Node.Group group, Expression key) {
+    return group.input() instanceof Node.Join repeated
+        && repeated.right() instanceof Node.Values numbers
+        && numbers.columns().equals(List.of(key))
+        && group.keys().values().stream().allMatch(each -> Expressions.contains(each, key));
+  }
+
   /** A series cannot have repeated rows, so time-weighted aggregates read them for each set. */
   private Node oneAfterAnother(Node.Group group) {
     List<Column> columns = Expressions.concat(group.keys().keySet(), group.reductions().keySet());

@@ -3,12 +3,15 @@ package io.tallow.sql.bind;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
 import io.tallow.sql.plan.Comparison;
+import io.tallow.sql.plan.Copies;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Microseconds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
+import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a join find one group for each row, in a query whose rows are stored. Such a query has
@@ -38,11 +42,17 @@ final class JoinedKeys {
   private final List<Map.Entry<Column, Column>> repeated = new ArrayList<>();
 
   /** The equalities that are to match exactly. */
-  private final Set<Expression> exact = new HashSet<>();
+  private final Set<Comparison> exact = new HashSet<>();
 
   /** For each shared WITH query, its readings, each with the equalities on its columns. */
   private final Map<Integer, List<Map.Entry<Node.Shared, Map<Column, Comparison>>>> shared =
       new HashMap<>();
+
+  /** Whether a shared WITH query is to be cut for a reading, which must not affect the others. */
+  private boolean cutsShared;
+
+  /** Whether one was cut for a reading that is to stay exact. */
+  private boolean cutsTooMuch;
 
   private JoinedKeys(MicrosecondRule rule, Node query) {
     this.rule = rule;
@@ -62,16 +72,58 @@ final class JoinedKeys {
       return query;
     }
     JoinedKeys keys = new JoinedKeys(rule, query);
-    return Nodes.mapExpressions(
-        Nodes.upwards(query, keys::atStep),
-        each -> keys.exact.contains(each) ? each.mapChildren(Microseconds::uncut) : each);
+    Node cut = keys.cut();
+    if (keys.cutsShared) {
+      keys = new JoinedKeys(rule, withOwnReadings(rule, query));
+      cut = keys.cut();
+    }
+    if (keys.cutsTooMuch) {
+      throw Errors.unsupported(
+          "storing a join by time to the groups of a random or recursive WITH query that is also read exactly");
+    }
+    return cut;
+  }
+
+  private Node cut() {
+    return Nodes.mapExpressions(Nodes.upwards(query, this::atStep), this::asMatched);
+  }
+
+  /** Only the random and recursive WITH queries stay shared. */
+  private static Node withOwnReadings(MicrosecondRule rule, Node query) {
+    return Nodes.upwards(
+        Copies.unshared(query, rule.ids(), List.of()),
+        step -> step instanceof Node.Let let ? Nodes.within(List.of(let), let.body()) : step);
+  }
+
+  /** Also of IS NOT DISTINCT FROM, which finds one group for a null too. */
+  private static @Nullable Comparison equalityOf(Expression condition) {
+    if (Expressions.operandOf(Operation.NOT, condition) instanceof Expression.Call either
+        && either.operation() == Operation.COALESCE
+        && either.argument(0) instanceof Expression.Call differ
+        && differ.operation() == Operation.NOT_EQUAL) {
+      return new Comparison(differ.argument(0), Operation.EQUAL, differ.argument(1));
+    }
+    Comparison pair = Comparison.of(condition);
+    return pair != null && pair.isEquality() ? pair : null;
+  }
+
+  /** A condition as it is to match. */
+  private Expression asMatched(Expression condition) {
+    Comparison pair = equalityOf(condition);
+    return pair != null && exact.contains(pair) ? uncut(condition, pair) : condition;
+  }
+
+  private static Expression uncut(Expression part, Comparison pair) {
+    return part.equals(pair.left()) || part.equals(pair.right())
+        ? Microseconds.uncut(part)
+        : part.mapChildren(each -> uncut(each, pair));
   }
 
   private void collect(Node step) {
     for (Expression condition :
         step instanceof Node.Join join ? join.conditions() : Nodes.conditionsOf(step)) {
-      Comparison pair = Comparison.of(condition);
-      if (pair != null && pair.isEquality()) {
+      Comparison pair = equalityOf(condition);
+      if (pair != null) {
         equalities.addAll(pair.bothWays());
       }
     }
@@ -125,17 +177,10 @@ final class JoinedKeys {
         shared.computeIfAbsent(use.slot(), _ -> new ArrayList<>()).add(Map.entry(use, matched));
         yield node;
       }
-      case Node.Group group ->
-          isCut(varying(group.keys()), matched)
-              ? new MicrosecondKeys(rule, group.input()).grouped(group.keys(), group.reductions())
-              : node;
+      case Node.Group group when isCut(varying(group), onKeys(group, matched)) -> asInSelect(group);
       case Node.Top top when top.partitionKeys() > 0 && isCut(top.partition(), matched) ->
-          new Node.Top(
-              top.input(),
-              new MicrosecondKeys(rule, top.input()).order(top.order(), top.partitionKeys()),
-              top.partitionKeys(),
-              top.offset(),
-              top.count());
+          asInSelect(top);
+      case Node.Group _ -> node;
       case Node.Compute(Node input, var values) ->
           new Node.Compute(lookedUp(input, through(values, matched)), values);
       case Node.Union(var columns, var branches) ->
@@ -150,13 +195,72 @@ final class JoinedKeys {
     };
   }
 
+  /** Groups by the microsecond must be made of such groups, or their values would be a mixture. */
+  private Node asInSelect(Node step) {
+    return withKeysCut(step).equals(step)
+        ? step
+        : Nodes.upwards(
+            step,
+            each -> {
+              cutsShared |= each instanceof Node.Shared;
+              for (Expression condition : Nodes.expressions(each)) {
+                exact.remove(equalityOf(condition));
+              }
+              return Nodes.timeWeightedAt(each).isEmpty() ? withKeysCut(each) : each;
+            });
+  }
+
+  private Node withKeysCut(Node step) {
+    return switch (step) {
+      case Node.Group(Node input, var keys, var reductions) ->
+          new MicrosecondKeys(rule, input).grouped(keys, reductions);
+      case Node.Top(Node input, var order, int keys, long offset, long count) ->
+          new Node.Top(
+              input, new MicrosecondKeys(rule, input).order(order, keys), keys, offset, count);
+      case Node.Window(Node input, var partition, var order, var calls) ->
+          new Node.Window(
+              input, new MicrosecondKeys(rule, input).partition(partition), order, calls);
+      default -> step;
+    };
+  }
+
+  /** A condition below the groups, as in a LATERAL subquery, matches the key of its column. */
+  private static Map<Column, Comparison> onKeys(Node.Group group, Map<Column, Comparison> matched) {
+    Map<Column, Comparison> above = new HashMap<>(matched);
+    above.keySet().removeIf(each -> !Nodes.provides(group, each) && Nodes.isMadeIn(group, each));
+    group
+        .keys()
+        .forEach((key, value) -> {
+          Comparison below = matched.get(MicrosecondKeys.uncast(value));
+          if (below != null) {
+            above.putIfAbsent(key, below);
+          }
+        });
+    return above;
+  }
+
   /** Looks a WITH query up as its readings in the body were. */
   private Node asRead(Node.Let let, Node body) {
     Projection definition = let.definition();
+    Set<Node> cutFor = new HashSet<>();
     for (var use : shared.getOrDefault(let.slot(), List.of())) {
-      definition = lookedUp(definition, use.getKey().columns(), use.getValue());
+      List<Column> columns = use.getKey().columns();
+      if (!lookedUp(let.definition(), columns, use.getValue()).equals(let.definition())) {
+        definition = lookedUp(definition, columns, use.getValue());
+        cutFor.add(use.getKey());
+      }
     }
     shared.remove(let.slot());
+    if (!cutFor.isEmpty()) {
+      cutsShared = true;
+      cutsTooMuch |=
+          Nodes.any(
+              body,
+              step ->
+                  step instanceof Node.Shared use
+                      && use.slot() == let.slot()
+                      && !cutFor.contains(use));
+    }
     return new Node.Let(let.slot(), definition, let.recursion(), body);
   }
 
@@ -175,8 +279,10 @@ final class JoinedKeys {
     return below;
   }
 
-  private static List<Column> varying(Map<Column, Expression> keys) {
-    return keys.keySet().stream().filter(each -> !(keys.get(each) instanceof Constant)).toList();
+  private static List<Column> varying(Node.Group group) {
+    Map<Column, Expression> keys = new HashMap<>(group.keys());
+    keys.values().removeIf(each -> each instanceof Constant || GroupingSets.isSetOf(group, each));
+    return List.copyOf(keys.keySet());
   }
 
   /** Whether these keys must go by the microsecond. Notes a join that must be exact instead. */
@@ -193,7 +299,7 @@ final class JoinedKeys {
     List<Comparison> ofTimes = times.stream().map(matched::get).toList();
     if (picksRows
         && ofTimes.stream().allMatch(each -> stored(each.left()).equals(stored(each.right())))) {
-      ofTimes.forEach(each -> each.bothWays().forEach(way -> exact.add(way.toExpression())));
+      ofTimes.forEach(each -> exact.addAll(each.bothWays()));
       return false;
     }
     return !areOfOneSeries(columns);

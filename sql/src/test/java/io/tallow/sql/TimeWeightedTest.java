@@ -185,6 +185,9 @@ class TimeWeightedTest {
       textBlock =
           """
           SELECT AREA FROM DATES WHERE DAY @ 23
+          SELECT AREA FROM (SELECT to_char(LOCAL, 'YYYY-MM-DD')::date AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE DAY @ 23
+          SELECT AREA FROM (SELECT make_date(2025, m, d) AS t, avg(power) AS power FROM (SELECT extract(month FROM LOCAL)::int AS m, extract(day FROM LOCAL)::int AS d, power FROM fleet) r GROUP BY 1) s WHERE DAY @ 23
+          SELECT AREA FROM (SELECT t::text::date AS t, power FROM DATES) r WHERE DAY @ 23
           SELECT AREA FROM DATES WHERE t BETWEEN '2025-03-29' AND '2025-03-31' @ 47
           SELECT AREA FROM DATES WHERE t >= (SELECT DATE '2025-03-30') AND t < TIMESTAMP '2025-03-31' @ 23
           SELECT AREA FROM DATES WHERE t >= '2025-03-30' AND t < 'infinity' @ 193
@@ -214,6 +217,9 @@ class TimeWeightedTest {
     client.run("SET TIME ZONE '" + zone + "'");
     aShownTimeWeighsItsStoredInstants(
         "SELECT AREA FROM (VALUES (DATE '2025-03-29', 1), ('2025-04-01', 1)) v (t, power) WHERE DAY",
+        hours);
+    aShownTimeWeighsItsStoredInstants(
+        "SELECT AREA FROM (SELECT to_char(time, 'YYYY-MM-DD')::date AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE DAY",
         hours);
   }
 

@@ -195,7 +195,28 @@ record StoredInstants(ColumnIds ids) {
       return inner.getFirst().byDays(days);
     }
     Refusal.UNCLEAR_SHIFT.throwIf(!inner.stream().allMatch(Shift::isEven));
-    return Shift.NONE;
+    return inner.isEmpty() ? ofParts(rows, call.arguments()) : Shift.NONE;
+  }
+
+  /** A date that is built from texts or numbers lies in the zone of the readings that gave them. */
+  private Shift ofParts(Node rows, List<Expression> parts) {
+    return agreed(
+        parts.stream().map(each -> ofPart(rows, each)).filter(each -> !each.isEven()).toList());
+  }
+
+  private Shift ofPart(Node rows, Expression part) {
+    if (part.type().isTimestamp()) {
+      return trace(rows, part).shift;
+    }
+    if (part.type() == ValueType.DATE) {
+      return shiftOfDate(rows, part);
+    }
+    return part instanceof Column column
+        ? agreed(
+            Nodes.definitionsOf(rows, column).stream()
+                .map(each -> ofPart(each.input(), each.outputs().getFirst()))
+                .toList())
+        : ofParts(rows, part.children());
   }
 
   /** The shift of all branches. Even shifts that differ bring the branches' clocks into line. */

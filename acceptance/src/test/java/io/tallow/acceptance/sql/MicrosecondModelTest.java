@@ -14,6 +14,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,15 @@ class MicrosecondModelTest extends InDatabase {
   /** A condition on the row x. With {@code exact}, only constant bounds go by the microsecond. */
   private record Condition(String sql, BiPredicate<Row, Boolean> holds) {}
 
+  /** What a DELETE comes to. The last two are reasons to refuse it. */
+  private enum Outcome {
+    DONE,
+    AMBIGUOUS,
+    TAKES_ANOTHER_EVENT
+  }
+
+  private record Deletion(Condition test, Outcome outcome) {}
+
   private record Query(String sql, Stream<String> rows) {}
 
   private final Random random = new Random(SEED);
@@ -161,43 +171,63 @@ class MicrosecondModelTest extends InDatabase {
   void aDeleteFollowsTheRuleOrChangesNothing() throws SQLException {
     run(TABLE.formatted("t"));
     List<Row> all = tables.get("a");
-    int refused = 0;
-    int statements = QUERIES / 20;
-    for (int i = 0; i < statements; i++) {
+    List<Deletion> deletions = new ArrayList<>(deletionsFrom(all).limit(QUERIES / 20).toList());
+    // One of the refusals is too rare to leave to chance.
+    for (Outcome outcome : Outcome.values()) {
+      deletionsFrom(all)
+          .limit(10_000)
+          .filter(each -> each.outcome == outcome)
+          .limit(3)
+          .forEach(deletions::add);
+    }
+    Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
+    for (Deletion deletion : deletions) {
       run("DELETE FROM t WHERE id >= 0");
       run("INSERT INTO t SELECT * FROM a");
-      Source other =
-          Stream.generate(this::source)
-              .filter(each -> !each.hidesItsNanoseconds())
-              .findFirst()
-              .orElseThrow();
-      Condition test = condition(other);
+      Condition test = deletion.test;
       String sql = "DELETE FROM t x WHERE " + test.sql;
-      boolean takesAnotherEvent =
-          test.sql.contains(other.sql)
-              && !other.finer.isEmpty()
-              && all.stream()
-                  .anyMatch(row -> test.holds.test(row, false) && !test.holds.test(row, true));
-      boolean isAmbiguous =
-          all.stream()
-              .filter(row -> test.holds.test(row, false))
-              .collect(groupingBy(row -> row.k + cut(row.known())))
-              .values()
-              .stream()
-              .anyMatch(rows ->
-                  rows.size() > 1 && !rows.stream().allMatch(row -> test.holds.test(row, true)));
-      boolean isRefused = isAmbiguous || takesAnotherEvent;
+      boolean isRefused = deletion.outcome != Outcome.DONE;
       if (isRefused) {
         assertThatThrownBy(() -> run(sql), "%s", sql).hasMessageContaining("names several rows");
-        refused++;
       } else {
         assertThatCode(() -> run(sql)).as(sql).doesNotThrowAnyException();
       }
       assertThat(rowsOf("SELECT id FROM t"))
           .as(sql)
           .isEqualTo(ids(all, row -> isRefused || !test.holds.test(row, false)).sorted().toList());
+      counts.merge(deletion.outcome, 1, Integer::sum);
     }
-    assertThat(refused).isBetween(1, statements - 1);
+    assertThat(counts).containsOnlyKeys(Outcome.values());
+  }
+
+  private Stream<Deletion> deletionsFrom(List<Row> all) {
+    return Stream.generate(() -> deletionFrom(all)).filter(Objects::nonNull);
+  }
+
+  /** Returns null if the outcome depends on whether the planner moves a filter. */
+  private @Nullable Deletion deletionFrom(List<Row> all) {
+    Source other = source();
+    Condition test = condition(other);
+    boolean isAmbiguous =
+        all.stream()
+            .filter(row -> test.holds.test(row, false))
+            .collect(groupingBy(row -> row.k + cut(row.known())))
+            .values()
+            .stream()
+            .anyMatch(rows ->
+                rows.size() > 1 && !rows.stream().allMatch(row -> test.holds.test(row, true)));
+    if (isAmbiguous) {
+      return new Deletion(test, Outcome.AMBIGUOUS);
+    }
+    boolean takesAnotherEvent =
+        test.sql.contains(other.sql)
+            && !other.finer.isEmpty()
+            && all.stream()
+                .anyMatch(row -> test.holds.test(row, false) && !test.holds.test(row, true));
+    if (!takesAnotherEvent) {
+      return new Deletion(test, Outcome.DONE);
+    }
+    return other.hidesItsNanoseconds() ? null : new Deletion(test, Outcome.TAKES_ANOTHER_EVENT);
   }
 
   private Query filter() {

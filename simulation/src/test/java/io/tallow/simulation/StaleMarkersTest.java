@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Time-weighted aggregates count no time between a stale marker and the series' next sample. */
 final class StaleMarkersTest extends SqlStage {
@@ -58,6 +59,43 @@ final class StaleMarkersTest extends SqlStage {
     // Any other null is only a missing sample.
     assertThat(rows(spelled("HELD FROM meter WHERE RANGE").replace("value", "kw")))
         .hasToString("[[400]]");
+  }
+
+  @Test
+  void aMaterializedViewKeepsTheMarkers() {
+    addView("avg(value)");
+    run(
+        "CREATE MATERIALIZED VIEW totals AS SELECT time_bucket('5 s', time) AS time, max(value) AS value FROM state GROUP BY 1");
+    for (String source :
+        new String[] {
+          "buckets", "totals", "(SELECT * FROM buckets UNION SELECT * FROM buckets) u"
+        }) {
+      assertThat(rows(spelled("HELD FROM " + source + " WHERE RANGE")))
+          .as(source)
+          .hasToString("[[130]]");
+    }
+    assertThat(
+            rows(
+                spelled(
+                    "(integral(value, time, INTERVAL '1 s', 'locf') FILTER (WHERE value > 0))::int FROM buckets WHERE RANGE")))
+        .hasToString("[[200]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a rollup does not store why a computed input was null",
+      withExceptions = AssertionError.class)
+  void aMaterializedViewKeepsTheMarkersOfAComputedValue() {
+    addView("avg(abs(value))");
+    assertThat(rows(spelled("HELD FROM buckets WHERE RANGE"))).hasToString("[[130]]");
+  }
+
+  private void addView(String value) {
+    run(
+        "CREATE TABLE state (time TIMESTAMPTZ, name TEXT, value DOUBLE PRECISION, PRIMARY KEY (name, time))",
+        "INSERT INTO state SELECT to_timestamp(s), 'fault', v FROM (VALUES (0, 2), (25, NULL), (60, 2)) r (s, v)",
+        "CREATE MATERIALIZED VIEW buckets AS SELECT name, time_bucket('5 s', time) AS time, %s AS value FROM state GROUP BY 1, 2"
+            .formatted(value));
   }
 
   private static String spelled(String query) {

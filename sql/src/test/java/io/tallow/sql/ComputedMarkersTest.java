@@ -108,12 +108,69 @@ class ComputedMarkersTest {
         "sum(value) FILTER (WHERE turbine = 't01')",
         "max(CASE WHEN turbine = 't01' AND value > 0 THEN value END)",
         "max(CASE WHEN turbine <> 't01' OR value < 0 THEN NULL ELSE value END)",
+        "max(CASE WHEN value < 0 THEN NULL WHEN turbine = 't01' THEN value END)",
+        "max(CASE WHEN turbine <> 't01' THEN NULL WHEN value < 0 THEN 0 ELSE value END)",
         "sum(value * CASE turbine WHEN 't01' THEN 1 END)"
       })
   void aGroupIgnoresTheMarkersOfTheSeriesThatItLeavesOut(String value) {
     add(55, "t02", null);
     assertTotal(
         "(SELECT farm, time, %s / 1000 AS kw FROM fleet GROUP BY 1, 2) s".formatted(value), "20");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          value IS NOT NULL @ 60
+          value >= 0 @ 60
+          turbine = 't01' AND value >= 0 @ 60
+          turbine = 'b' OR value >= 0 @ 60
+          value >= 0 OR value IS NULL @ 20
+          turbine = 't01' OR value >= 0 @ 20
+          turbine = 't01' @ 20
+          """)
+  void aFilterKeepsTheMarkersThatWhereWouldKeep(String condition, String total) {
+    String rows = "(SELECT *, value / 1000 AS kw FROM fleet) r";
+    String filter = " FILTER (WHERE %s)".formatted(condition);
+    assertTotal("(SELECT * FROM %s WHERE %s) s".formatted(rows, condition), total);
+    assertTotal(filter, rows, total);
+    assertTotal(
+        "(SELECT farm, time, sum(kw) %s AS kw FROM %s GROUP BY 1, 2) s".formatted(filter, rows),
+        total);
+    assertTotal(
+        "(WITH w AS (SELECT DISTINCT * FROM %s) SELECT farm, time, max(kw) %s AS kw FROM w WHERE EXISTS (SELECT FROM w) GROUP BY 1, 2) s"
+            .formatted(rows, filter),
+        total);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT farm, time, w.value / 1000 AS kw FROM fleet JOIN fleet w USING (farm, turbine, time) @ 20
+          SELECT farm, time, w.value / 1000 AS kw FROM fleet LEFT JOIN fleet w USING (farm, turbine, time) @ 20
+          SELECT f.farm, f.time, w.value / 1000 AS kw FROM fleet f LEFT JOIN fleet w ON w.turbine = f.turbine AND w.time = f.time AND w.value > 0 @ 60
+          SELECT farm, time, avg(value / 1000) OVER (ORDER BY time RANGE INTERVAL '2 minutes' PRECEDING) AS kw FROM fleet @ 20
+          SELECT farm, time, avg(value / 1000) OVER (ORDER BY time) AS kw FROM fleet @ 60
+          SELECT farm, time, lag(value / 1000) OVER (ORDER BY time) AS kw FROM fleet @ 40
+          SELECT farm, time_bucket_gapfill('5 min', time, now() - INTERVAL '1 hour', now()) AS time, time_weighted_avg(value / 1000, time, 'locf') AS kw FROM fleet GROUP BY 1, 2 @ 20
+          """)
+  void aJoinAWindowAndAWeighedGroupKeepTheMarkers(String rows, String total) {
+    assertTotal("(%s) s".formatted(rows), total);
+  }
+
+  /** Other turbines give a value only while it is negative, which their markers cannot tell. */
+  @Test
+  void aCaseThatTestsTheValueBeforeItPicksSeriesIsRefused() {
+    assertThat(
+            client.failure(
+                "SELECT integral(kw, time) FROM (SELECT time, sum(CASE WHEN value < 0 THEN 0 WHEN turbine = 't01' THEN value END) AS kw FROM fleet GROUP BY 1) s"))
+        .hasMessageContaining("pick the series first");
   }
 
   @Test
@@ -152,9 +209,13 @@ class ComputedMarkersTest {
   }
 
   private void assertTotal(String source, String total) {
+    assertTotal("", source, total);
+  }
+
+  private void assertTotal(String filter, String source, String total) {
     String query =
-        "SELECT integral(kw, time, INTERVAL '1 minute', 'locf') FROM %s WHERE time >= now() - INTERVAL '1 hour' AND time < now() GROUP BY farm"
-            .formatted(source);
+        "SELECT integral(kw, time, INTERVAL '1 minute', 'locf') %s FROM %s WHERE time >= now() - INTERVAL '1 hour' AND time < now() GROUP BY farm"
+            .formatted(filter, source);
     assertThat(client.run(query)).as(source).containsExactly(total);
     assertThat(client.runOnGateway(query)).as(source).containsExactly(total);
   }

@@ -22,6 +22,7 @@ import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.weighted.StaleMarkers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -284,7 +285,13 @@ final class Aggregates {
 
   private Expression filter(Syntax condition) {
     Expression bound = arguments.binder().bind(condition, ValueType.BOOLEAN, "FILTER");
-    return LaterRows.admit(List.of(bound), arguments.binder().place()).getFirst();
+    Clause place = arguments.binder().place();
+    Expression admitted = LaterRows.admit(List.of(bound), place).getFirst();
+    // A materialized view's stored aggregates must keep their form.
+    ViewBinder view = outer.context().view();
+    return view == null || view.isPlain()
+        ? StaleMarkers.asFilter(admitted, place.scope().relation().node(), place.scope().ids())
+        : admitted;
   }
 
   private void refuseWithinGroup() {

@@ -23,6 +23,7 @@ public final class ColumnIds {
 
   private final Set<Long> exactEnds = new HashSet<>();
   private final Set<Column> sent = new HashSet<>();
+  private final Set<Column> storedMarkers = new HashSet<>();
   private boolean matchesMicroseconds;
   private boolean joinsMicroseconds;
   private boolean keepsKeysExact;
@@ -76,6 +77,25 @@ public final class ColumnIds {
     return sent.contains(column);
   }
 
+  /** Notes that a rollup's column is null just in the buckets that hold only stale markers. */
+  public void noteMarkers(Column column) {
+    storedMarkers.add(column);
+  }
+
+  /** The columns of a table or a rollup whose nulls are stale markers. */
+  public List<Column> markersOf(Node.Table table) {
+    var fields = table.schema().fields();
+    Column only = fields.size() == 1 ? table.column(fields.getFirst()) : null;
+    if (only != null
+        && only.type() == ValueType.DOUBLE
+        && fields.getFirst().name().equals("value")) {
+      return List.of(only);
+    }
+    return storedMarkers.isEmpty()
+        ? List.of()
+        : table.columns().stream().filter(storedMarkers::contains).toList();
+  }
+
   /** How many ids a table is given. */
   public static int roomFor(TableSchema schema) {
     return schema.nextColumnId() + SPARE_IDS;
@@ -85,6 +105,7 @@ public final class ColumnIds {
   public ColumnIds copy() {
     ColumnIds copy = new ColumnIds();
     copy.sent.addAll(sent);
+    copy.storedMarkers.addAll(storedMarkers);
     copy.widensTimes = widensTimes;
     copy.exactEnds.addAll(exactEnds);
     copy.next = next;

@@ -83,6 +83,7 @@ public final class Copies {
             .schema()
             .columns()
             .forEach(each -> renamed.put(table.column(each), copy.column(each)));
+        ids.markersOf(table).forEach(each -> ids.noteMarkers((Column) of(each)));
         yield copy;
       }
       case Node.Values(var columns, Page rows) -> new Node.Values(fresh(columns), rows);

@@ -179,9 +179,16 @@ public final class RollupShape {
             ErrorCode.CORRUPT,
             "materialized view \"" + rollup.name() + "\" does not store what its query needs");
       }
+      List<Expression> markers = Expressions.map(ids.markersOf(table), table::inSchema);
       for (int i = 0; i < parts.size(); i++) {
-        Column column = query.column(rollup.contents(), i);
-        columns.put(parts.get(i), new Column(table.firstId() + column.id(), column.type()));
+        Aggregate part = parts.get(i);
+        Column stored = query.column(rollup.contents(), i);
+        Column column = new Column(table.firstId() + stored.id(), stored.type());
+        columns.put(part, column);
+        if (part.function() != Aggregate.Function.COUNT
+            && markers.stream().anyMatch(each -> each.equals(part.input()))) {
+          ids.noteMarkers(column);
+        }
       }
       keys =
           Nodes.mapValues(

@@ -39,6 +39,9 @@ enum Refusal {
   NULL_BY_TIME(
       "cannot leave out samples by their time, as a FILTER, nullif or a CASE without ELSE may: write"
           + " the range in WHERE, or give a value with ELSE or coalesce"),
+  UNCLEAR_MARKERS(
+      "cannot tell whose stale markers count in a CASE that tests the value before it leaves series"
+          + " out: pick the series first, as with FILTER"),
   NO_END("would hold a value past rows that may be left out: end the range, as with time < now()"),
   UNEVEN_UNION(
       "cannot follow a UNION whose branches have different ranges: write the range outside the"

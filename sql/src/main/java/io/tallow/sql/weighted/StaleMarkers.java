@@ -10,6 +10,7 @@ import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Span;
+import io.tallow.model.scan.WindowFunction;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
@@ -17,6 +18,7 @@ import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.plan.Reductions;
+import io.tallow.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -34,9 +36,9 @@ import java.util.Set;
  * <p>Other nulls are only missing samples. So each union and group on the way gains a column that
  * says which of its values come from a marker, unless all of its nulls do.
  *
- * @param times the aggregate's time and its sources. Only the tables that give one have markers.
+ * @param times the aggregate's time and its sources. A table that gives none may lack a row.
  */
-record StaleMarkers(ColumnIds ids, Set<Column> times) {
+public record StaleMarkers(ColumnIds ids, Set<Column> times) {
   /** Null just where all of a group's inputs are. */
   private static final Set<Aggregate.Function> SKIP_NULLS =
       EnumSet.of(
@@ -71,14 +73,23 @@ record StaleMarkers(ColumnIds ids, Set<Column> times) {
      *     end with any series.
      */
     Expression testOf(Expression value, boolean isMixed) {
-      if (!canMark(value)) {
+      if (!canMark(value) || isFilter(value)) {
         return Constant.FALSE;
       }
       if (value instanceof Column column) {
         return requireNonNull(tests.get(column));
       }
-      if (isMixed && value instanceof Call call && call.operation() == Operation.CASE) {
-        return ofBranches(call.arguments());
+      if (value instanceof Call call && call.operation() == Operation.CASE) {
+        Expression when = call.argument(0);
+        if (call.arguments().size() == 3
+            && !canMark(call.argument(2))
+            && Expressions.conjuncts(when).stream().anyMatch(StaleMarkers::isFilter)) {
+          return Expressions.test(
+              Operation.CASE, when, testOf(call.argument(1), isMixed), Constant.FALSE);
+        }
+        if (isMixed) {
+          return ofBranches(call.arguments());
+        }
       }
       List<Expression> all = new ArrayList<>();
       all.add(any(Expressions.map(value.children(), each -> testOf(each, isMixed))));
@@ -94,11 +105,35 @@ record StaleMarkers(ColumnIds ids, Set<Column> times) {
       Expression test = testOf(parts.getLast(), true);
       for (int i = parts.size() - 3; i >= 0; i -= 2) {
         Expression when = parts.get(i);
-        Expression chosen =
-            Expressions.test(Operation.CASE, when, testOf(parts.get(i + 1), true), test);
-        test = any(List.of(testOf(when, true), chosen));
+        Expression result = parts.get(i + 1);
+        test = Expressions.test(Operation.CASE, when, testOf(result, true), test);
+        if (canMark(when) && !isNothing(result)) {
+          Refusal.UNCLEAR_MARKERS.throwIf(
+              !canMark(result)
+                  && !readsOthers(when)
+                  && leavesSeriesOut(parts.subList(i + 2, parts.size())));
+          test = any(List.of(testOf(when, true), test));
+        }
       }
       return test;
+    }
+
+    /**
+     * Such a series gives a value only by an earlier branch, and its marker cannot tell if it did.
+     */
+    private boolean leavesSeriesOut(List<Expression> branches) {
+      return branches.stream().anyMatch(this::readsOthers)
+          && branches.stream()
+              .flatMap(each -> Expressions.parts(each).stream())
+              .anyMatch(Marked::isNothing);
+    }
+
+    private boolean readsOthers(Expression value) {
+      return Expressions.reads(value, column -> !tests.containsKey(column));
+    }
+
+    private static boolean isNothing(Expression value) {
+      return value instanceof Constant constant && !constant.hasValue();
     }
 
     /** Whether an operand leaves the result to the others. */
@@ -119,6 +154,43 @@ record StaleMarkers(ColumnIds ids, Set<Column> times) {
       });
       return new Marked(rows, more);
     }
+  }
+
+  /**
+   * The condition of a FILTER over some rows. It drops a marker that fails it, as WHERE does, while
+   * a CASE computes a marker from one. So each part that may read a marker is made true or false.
+   */
+  public static Expression asFilter(Expression condition, Node rows, ColumnIds ids) {
+    List<Expression> parts = Expressions.conjuncts(condition);
+    List<Expression> decided =
+        Expressions.map(
+            parts,
+            each -> mayRead(each, rows, ids) ? Expressions.orElse(each, Constant.FALSE) : each);
+    return decided.equals(parts) ? condition : requireNonNull(Expressions.all(decided));
+  }
+
+  private static boolean isFilter(Expression condition) {
+    return condition instanceof Call call
+        && call.operation() == Operation.COALESCE
+        && call.arguments().getLast().equals(Constant.FALSE);
+  }
+
+  /** A shared WITH query does not show its tables yet. */
+  private static boolean mayRead(Expression value, Node rows, ColumnIds ids) {
+    if (!Nodes.any(rows, step -> !mayBeMarkers(step, ids).isEmpty())) {
+      return false;
+    }
+    Set<Column> sources = Nodes.withSources(Expressions.columns(List.of(value)), rows);
+    return Nodes.any(rows, step -> mayBeMarkers(step, ids).stream().anyMatch(sources::contains));
+  }
+
+  private static List<Column> mayBeMarkers(Node step, ColumnIds ids) {
+    if (step instanceof Node.Shared use) {
+      return use.columns().stream()
+          .filter(each -> each.type().isNumber() || each.type() == ValueType.BOOLEAN)
+          .toList();
+    }
+    return step instanceof Node.Table table ? ids.markersOf(table) : List.of();
   }
 
   /** Takes a group or a window that has time-weighted aggregates. */
@@ -168,7 +240,8 @@ record StaleMarkers(ColumnIds ids, Set<Column> times) {
     return switch (node) {
       case Node.Table table -> ofTable(table);
       case Node.Values _, Node.Shared _, Node.Weigh _ -> none;
-      case Node.Filter _, Node.Top _, Node.Window _, Node.Expand _ -> below(node, wanted, isMixed);
+      case Node.Filter _, Node.Top _, Node.Expand _ -> below(node, wanted, isMixed);
+      case Node.Window window -> ofWindow(window, wanted, isMixed);
       case Node.Compute compute -> {
         Map<Column, Expression> computed = among(compute.values(), wanted);
         yield below(node, Expressions.concat(wanted, computed.values()), isMixed)
@@ -191,14 +264,61 @@ record StaleMarkers(ColumnIds ids, Set<Column> times) {
   }
 
   private Marked ofTable(Node.Table table) {
-    var fields = table.schema().fields();
-    Column value = fields.size() == 1 ? table.column(fields.getFirst()) : null;
-    return value != null
-            && value.type() == ValueType.DOUBLE
-            && fields.getFirst().name().equals("value")
-            && times.contains(table.time())
-        ? new Marked(table, Map.of(value, isNull(value)))
-        : new Marked(table, Map.of());
+    Map<Column, Expression> tests = new HashMap<>();
+    for (Column value : table.schema().hasTime() ? ids.markersOf(table) : List.<Column>of()) {
+      Expression hasRow = Expressions.isPresent(table.time());
+      tests.put(
+          value,
+          times.contains(table.time())
+              ? isNull(value)
+              : Expressions.test(Operation.AND, isNull(value), hasRow));
+    }
+    return new Marked(table, tests);
+  }
+
+  /** A result comes from a marker if it has no value, and a row that it takes has a marker. */
+  private Marked ofWindow(Node.Window window, List<Column> wanted, boolean isMixed) {
+    Map<Column, Expression> sources = new LinkedHashMap<>();
+    among(window.calls(), wanted)
+        .forEach((column, call) -> {
+          if (call.reduction() != null
+              ? passesMarkers(call.reduction())
+              : call.kind().picksAValue() && !call.ignoreNulls()) {
+            sources.put(column, call.inputs().getFirst());
+          }
+        });
+    boolean mixes = isMixed || !sources.isEmpty();
+    Marked inner = mark(window.input(), Expressions.concat(wanted, sources.values()), mixes);
+    sources.values().removeIf(source -> !inner.canMark(source));
+    Map<Column, WindowCall> calls = new LinkedHashMap<>(window.calls());
+    Map<Column, Expression> tests = new HashMap<>(inner.tests);
+    sources.forEach((column, source) -> {
+      WindowCall call = overTest(requireNonNull(calls.get(column)), inner.testOf(source, mixes));
+      Column hasMarker = ids.columnFor(call, ValueType.BOOLEAN, calls);
+      tests.put(column, Expressions.test(Operation.AND, hasMarker, isNull(column)));
+    });
+    return new Marked(
+        new Node.Window(inner.rows, window.partition(), window.order(), calls), tests);
+  }
+
+  /** Whether a test holds in any of the rows that a call takes. */
+  private static WindowCall overTest(WindowCall call, Expression test) {
+    if (call.reduction() != null) {
+      Reduction any = Reductions.of(Aggregate.Function.MAX, test);
+      return new WindowCall(call.kind(), List.of(), false, any, call.frame());
+    }
+    List<Expression> arguments = new ArrayList<>(call.arguments());
+    if (call.kind() == WindowFunction.Kind.LAG || call.kind() == WindowFunction.Kind.LEAD) {
+      arguments.set(arguments.size() - 1, Constant.FALSE);
+    }
+    arguments.set(0, test);
+    return new WindowCall(call.kind(), arguments, false, null, call.frame());
+  }
+
+  private static boolean passesMarkers(Reduction reduction) {
+    return reduction instanceof Reduction.TimeWeighted weighted
+        ? canEnd(weighted)
+        : !reduction.inputs().isEmpty();
   }
 
   private Marked ofJoin(Node.Join join, List<Column> wanted, boolean isMixed) {
@@ -239,9 +359,8 @@ record StaleMarkers(ColumnIds ids, Set<Column> times) {
     Map<Column, Expression> sources = among(group.keys(), wanted);
     boolean mixes = isMixed;
     for (var each : among(group.reductions(), wanted).entrySet()) {
-      List<Expression> inputs = each.getValue().inputs();
-      if (!inputs.isEmpty() && !(each.getValue() instanceof Reduction.TimeWeighted)) {
-        sources.put(each.getKey(), inputs.getFirst());
+      if (passesMarkers(each.getValue())) {
+        sources.put(each.getKey(), each.getValue().inputs().getFirst());
         mixes = true;
       }
     }

@@ -297,6 +297,8 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A left join with no rows on its small side got a 500](a-lookup-in-no-rows.md) (`EmptyLookupTest`)
 - [An as-of join at a constant time gave the oldest row](an-as-of-join-at-a-constant-time.md) (`AsOfBoundsTest`)
 - [Other filters decided an as-of join](other-filters-decided-an-as-of-join.md) (`AsOfBoundsTest`)
+- [A BETWEEN turned an as-of join around](a-between-turned-an-as-of-join-around.md) (`AsOfBoundsTest`)
+- [A filter outranked a total in an as-of join](a-filter-outranked-a-total.md) (`AsOfBoundsTest`)
 
 ## Time-weighted aggregates and filled gaps
 
@@ -325,7 +327,11 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A UNION lost the samples next to its range](a-union-lost-its-edge-samples.md) (`WeighingLawsTest`)
 - [A value held past its stale marker](a-value-held-past-its-stale-marker.md) (`StaleMarkersTest`, `ComputedMarkersTest`, `StaleMarkerVersionsTest`)
 - [Stale markers were lost behind a subquery](markers-lost-behind-a-subquery.md) (`ComputedMarkersTest`)
+- [A FILTER kept the stale markers that it drops](a-filter-kept-stale-markers.md) (`ComputedMarkersTest`)
+- [Stale markers were lost in joins, windows and views](markers-lost-in-joins-windows-and-views.md) (`ComputedMarkersTest`)
+- [Another series' marker ended a CASE](another-series-marker-ended-a-case.md) (`ComputedMarkersTest`)
 - [A date as the time of a time-weighted aggregate](a-date-as-the-weighed-time.md) (`TimeWeightedTest`)
+- [A date that was built from parts lost its zone](a-date-from-parts-lost-its-zone.md) (`TimeWeightedTest`)
 - [One time-weighted aggregate excused another](one-aggregate-excused-another.md) (`TimeWeightedTest`)
 
 ## Nanoseconds over PostgreSQL
@@ -346,6 +352,9 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Groups and sorts disagreed with comparisons of times](groups-and-sorts-disagreed-with-comparisons.md) (`MicrosecondKeysTest`, `NanosecondsTest`, `MicrosecondPlansTest`)
 - [Groups by the microsecond merged events](groups-by-the-microsecond-merged-events.md) (`NanosecondsTest`)
 - [A stored join to groups repeated rows](a-stored-join-repeated-rows.md) (`NanosecondsTest`)
+- [A stored WITH query merged events](a-stored-with-query-merged-events.md) (`NanosecondsTest`)
+- [A stored join cut only the outer groups](a-stored-join-cut-only-the-outer-groups.md) (`NanosecondsTest`)
+- [A stored join missed other ways to match a key](a-stored-join-missed-other-matches.md) (`NanosecondsTest`)
 
 ## PostgreSQL clients
 

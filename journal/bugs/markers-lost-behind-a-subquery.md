@@ -10,6 +10,6 @@
 
 **Groups.** "Any marker that the value reads" is right for one series, but a group mixes series. With that rule, `sum(value) FILTER (WHERE name = 'a')` would end at the marker of `b`. Below an aggregate, a marker therefore counts only in the branch that its row takes, and only if the other operands have values.
 
-**Limit.** Only the markers of the table that gives the aggregate its time count.
+**Limit.** Only the markers of the table that gave the aggregate its time counted, until [the next fix](markers-lost-in-joins-windows-and-views.md).
 
 **Test.** `ComputedMarkersTest`.

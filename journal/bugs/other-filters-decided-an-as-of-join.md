@@ -13,10 +13,10 @@ Each earlier fix had taught the planner one more form of constant.
 | **Rank each inequality by what its value depends on** | Chosen. The left row outranks the left side's constants, those outrank what comes from neither side, and a literal never decides alone. |
 
 **Fix.** `FixedColumns` finds the columns that depend on no row, through subqueries, groups, unions and outer queries. `NearestBound` takes the first inequality of the highest rank, and looks for a range's constant end only on the column that the range limits.
-A `BETWEEN` is now told from two comparisons, since the order of its ends says nothing. `p.time >= since AND p.time <= now()` still looks forward.
+A rule of its own for `BETWEEN` was [taken back](a-between-turned-an-as-of-join-around.md). `p.time >= since AND p.time <= now()` still looks forward.
 
 **A wrong guess.** Rank alone turned `p.time <= (SELECT ...) AND p.power <= f.cap` from the time to the power. Either can be meant, so that join is refused.
 
 **Limit.** Of two inequalities that both read the left row, the first decides, as the manual says. A column of `VALUES` counts as a row's, even if there is one row.
 
-**Test.** `AsOfBoundsTest` puts three filters in each place of five joins, with twelve spellings of the constant.
+**Test.** `AsOfBoundsTest` puts three filters in each place of five joins, with eleven spellings of the constant.

@@ -56,6 +56,19 @@ Twelve seconds leave about 70 spare core-seconds on that rig. These are cores, o
 
 At the sixth kill, the worst of that run, new owners were chosen after 2.1 s. Regions with an open heir served after 2.2, 3.1 and 3.9 s, and the others after 2.8, 4.9 and 7.9. The last were on the host that had restarted one turn before.
 
+## A killed host on 32 cores
+
+One run of 4ece94775 on the Intel rig had eight kills, each amid 40 schema changes. **It was not in turn with 0.6.0, nor on a quiet machine:** tests ran beside it, the disk was 87% full, and it began 90 s after a load of 25 minutes' rows, with 12.7 cores busy.
+
+| Kill | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Regions on the host | 837 | 863 | 885 | 964 | 1,065 | 1,132 | 1,312 | 1,301 |
+| A probe alone, s | 0.19 | 0.09 | 0.10 | 0.57 | 0.48 | 0.67 | 0.42 | 0.23 |
+| Blind, s | 0.88 | 0.58 | 0.80 | 1.90 | 2.38 | 1.88 | 3.03 | 2.29 |
+
+**The target of 1 s is missed.** From the fourth kill on, the cluster had not come to rest in between, as the probes show. A failover now ends 0.2 to 0.7 s after the kill, and its own steps take under 40 ms of that. The rest is probably the time until the killed processes' sockets close.
+We do not know whether the later kills are worse than 0.6.0's. One suspect is the new [limit on narrow scans](the-order-of-a-recovery.md#blackouts), which serves the newest first just after a takeover.
+
 ## Warm images
 
 These are runs of 4ff29b946 on a 32-core AMD EPYC machine that ran nothing else, in turn, with 61 to 93 minutes stored. No answer was wrong. A third run with images was cut off before its faults.

@@ -29,7 +29,8 @@ class AlertHistoryTest extends AlertStage {
           ('hot', '{"database":"north","farm":"x","tallow_cluster":"another"}', now(), 'firing', now(), '{}'),
           ('hot', '{"farm":"a","tallow_cluster":"another"}', now(), 'firing', now(), '{}'),
           ('hot', '{"farm":"x","severity":"page"}', now(), 'firing', now(), '{}'),
-          ('hot', '{"a b":"c"}', now(), 'pending', now(), '{}'),
+          ('hot', '{"a b":"c"}', now(), 'firing', now(), '{}'),
+          ('hot', '{"a b":"d"}', now(), 'pending', now(), '{}'),
           ('hot', 'null', now(), 'firing', now(), '{'), ('hot', '{}', now(), 'firing', NULL, NULL)\
         """);
     pass(40);
@@ -54,7 +55,7 @@ class AlertHistoryTest extends AlertStage {
             rows("SELECT last(state, time) FROM tallow_alert_history WHERE since IS NOT NULL GROUP BY key ORDER BY key")
                 .toString())
         .isEqualTo(
-            "[[resolved], [cleared], [resolved], [resolved], [resolved], [firing], [resolved]]");
+            "[[resolved], [resolved], [cleared], [resolved], [resolved], [resolved], [firing], [resolved]]");
   }
 
   @Test

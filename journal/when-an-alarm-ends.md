@@ -42,7 +42,7 @@ The binder first looked for `time <= constant`, and each other way to write an e
 | Let a row pass if it does at either `now()` | Not built. It needs no forms, but cannot tell which window is the latest, so a hot row ages into the window that it is compared with. |
 | Try each test of one time on about 2,200 times around `now()`, and bisect | Chosen. A test that passes in one stretch is a window, whatever its form. One of the hour of the day passes in many, and stays. |
 
-A subquery runs first, unless it reads stored times: such an end follows the rows by itself. An end over a minute ago used to stay always, to protect a comparison with a `last()` that has no window. Now the scans say whether the query reads beyond it.
+A subquery runs first, unless it reads stored times: such an end follows the rows by itself. An end over a minute ago used to stay always, to protect a comparison with a `last()` that has no window. Now the scans say whether the query reads beyond it, [however recent it is](bugs/an-alarm-resolved-as-its-row-aged-into-a-baseline.md).
 The trial cannot tell an end that is a literal from one that follows the clock, so a literal moves too if it is the query's latest end.
 
 ## Cost

@@ -7,6 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alarm ends when data refutes it, and is held if its rows have only aged out (S31). */
 class HeldAlarmsTest extends AlertStage {
@@ -92,7 +93,7 @@ class HeldAlarmsTest extends AlertStage {
         "abs(extract(epoch FROM now() - time) - 150) <= 150"
       })
   void aCoolRowEndsAnAlarmHoweverTheEndIsWritten(String window) {
-    run("CREATE TABLE lag (seconds BIGINT PRIMARY KEY)", "INSERT INTO lag VALUES (1)");
+    run("CREATE TABLE lag (seconds BIGINT PRIMARY KEY)", "INSERT INTO lag VALUES (0)");
     fire(HOT.replace(WINDOW, window));
     oil("b", 90);
     pass(4);
@@ -143,6 +144,66 @@ class HeldAlarmsTest extends AlertStage {
     oil("a", 60);
     pass(3);
     assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  /** The hot row ages into the baseline, and the present value has no end that says so. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "last(oil, time) > 20 + max(oil) FILTER (WHERE time < now() - INTERVAL '10 seconds')",
+        "last(oil, time) > 20 + max(oil) FILTER (WHERE now() - time > INTERVAL '10 seconds')",
+        "max(CASE WHEN time > now() - INTERVAL '10 seconds' THEN oil END)"
+            + " > 20 + max(oil) FILTER (WHERE now() - time >= INTERVAL '10 seconds')"
+      })
+  void aRecentBaselineKeepsItsEnd(String jump) {
+    run("INSERT INTO t VALUES ('a', now() - INTERVAL '3 minutes', 50)");
+    fire("SELECT farm FROM t WHERE " + WINDOW + " GROUP BY 1 HAVING " + jump);
+    pass(30);
+    assertThat(resolved).isEmpty();
+    oil("a", 50);
+    pass(3);
+    assertThat(manager.firing("hot")).hasSize(jump.startsWith("last") ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 120})
+  void aBaselineForATableWithoutATimeKeepsItsEnd(int seconds) {
+    run(
+        "CREATE TABLE state (farm TEXT PRIMARY KEY, oil BIGINT)",
+        "INSERT INTO state VALUES ('a', 95)",
+        "INSERT INTO t VALUES ('a', now() - INTERVAL '3 minutes', 50),"
+            + " ('a', now() - INTERVAL '%d seconds', 95)".formatted(seconds - 5),
+        """
+        CREATE ALERT hot EVERY '1 second' AS SELECT farm FROM state s JOIN t USING (farm)
+        WHERE time <= now() - INTERVAL '%d seconds' GROUP BY 1, s.oil HAVING s.oil > 20 + max(t.oil)
+        """
+            .formatted(seconds));
+    pass(30);
+    assertThat(resolved).isEmpty();
+    assertThat(manager.firing("hot")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("such an end cannot be told from a baseline's")
+  void aCoolRowEndsAnAlarmThatEndsEarlyAndReadsATableWithoutATime() {
+    run("CREATE TABLE lag (seconds BIGINT PRIMARY KEY)", "INSERT INTO lag VALUES (1)");
+    fire(HOT.replace(WINDOW, "time <= (SELECT now() - seconds * INTERVAL '1 second' FROM lag)"));
+    oil("a", 10);
+    pass(30);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  /** The times that are tried miss last year's day, so the test looks like one window. */
+  @Test
+  void aSecondLookLeavesOutNoRowThatPassed() {
+    run("INSERT INTO t VALUES ('a', now() - INTERVAL '1 year', 50)");
+    fire(
+        """
+        SELECT farm FROM t WHERE to_char(time, 'MM-DD HH24') = to_char(now(), 'MM-DD HH24') GROUP BY 1
+        HAVING max(CASE WHEN time > now() - INTERVAL '10 seconds' THEN oil END) > 20 + min(oil)
+        """);
+    pass(30);
+    assertThat(resolved).isEmpty();
   }
 
   /** No row that the test leaves out may refute an alarm. */

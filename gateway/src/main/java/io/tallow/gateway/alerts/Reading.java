@@ -58,7 +58,10 @@ final class Reading implements ScanWatcher {
   @Override
   public void scanning(TableSchema table, ScanPlan plan) {
     tables.put(table.id(), table.name().hashCode());
-    if (table.hasTime() && plan.maxTime() > 0) {
+    if (!table.hasTime()) {
+      // Its rows say how things are at present.
+      ends.noteScan(now);
+    } else if (plan.maxTime() > 0) {
       ends.noteScan(plan.maxTime() - laterNanos);
     }
     mayLackExpiredRows |=

@@ -9,9 +9,6 @@ import java.time.Duration;
  * with the same object.
  */
 public final class WindowEnds {
-  /** A scan does not show which rows count, so it keeps no end that is so close to now(). */
-  private static final long SETTLING_NANOS = Duration.ofMinutes(1).toNanos();
-
   /** Bounds at the same time differ by their rounding to microseconds. */
   private static final long ROUNDING_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -30,9 +27,12 @@ public final class WindowEnds {
     horizon = Math.clamp(Math.min(start, now) + ROUNDING_NANOS, horizon, now);
   }
 
-  /** Takes the last time that a scan reads, less what the ends have moved. */
+  /**
+   * Takes the last time that a scan reads, less what the ends have moved. Any of its rows may be
+   * why the alarm fires, so no end may move over those that are dated up to {@code now()}.
+   */
   public void noteScan(long last) {
-    horizon = Math.max(horizon, Math.min(last, now - SETTLING_NANOS) - ROUNDING_NANOS);
+    horizon = Math.max(horizon, Math.min(last, now) - ROUNDING_NANOS);
   }
 
   /** Takes a window's end, and gives whether it moves on with the clock. */

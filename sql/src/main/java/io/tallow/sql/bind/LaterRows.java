@@ -69,10 +69,12 @@ final class LaterRows {
     if (last == null || !clock.ends().moves(last)) {
       return test;
     }
-    Expression moved = bound(window, Operation.LESS_OR_EQUAL, last + clock.laterNanos());
-    if (first != null) {
-      moved = Calls.test(Operation.AND, bound(window, Operation.GREATER_OR_EQUAL, first), moved);
-    }
+    // The test itself decides up to its end, since the trial can miss a narrow stretch or gap.
+    Expression moved =
+        Calls.test(
+            Operation.AND,
+            bound(window, Operation.LESS_OR_EQUAL, last + clock.laterNanos()),
+            Calls.test(Operation.OR, bound(window, Operation.GREATER, last), wanted));
     return isNegated ? Calls.test(Operation.NOT, moved) : moved;
   }
 

@@ -7,3 +7,5 @@
 **Fix.** A leader that has not itself led for 20 s releases such a hold, and the block checks afresh, as after a failover. The excuse is gone.
 
 **Test.** `BlockCommitTest.aBlackoutThatOutlastsItsHoldDoesNotFailABlock`.
+
+**That left out a pause,** as an outside test found: a lone server keeps its term through one. The 20 s now start again after the leader's own stall, and the rounds of a block's corrections go by the same rule (`aPauseThatOutlastsItsHoldDoesNotFailABlock`).

@@ -234,6 +234,33 @@ final class BlockCommitTest {
     assertThat(run("SELECT m FROM assets")).hasToString("[[1]]");
   }
 
+  /** A lone coordinator keeps its term. */
+  @Test
+  void aPauseThatOutlastsItsHoldDoesNotFailABlock() {
+    var host = new LoneHost(2);
+    Stage lone = host.stage;
+    host.run("CREATE TABLE assets (k TEXT PRIMARY KEY, n BIGINT)");
+    lone.world.runFor(Duration.ofSeconds(30));
+    String block = "ALTER TABLE assets ADD m BIGINT; INSERT INTO assets VALUES ('a', 1, 1)";
+    List<Machine> paused = new ArrayList<>();
+    lone.atCommit(
+        () -> lone.isAt("block", "check_writes"),
+        () -> {
+          paused.addAll(lone.cluster.machines());
+          paused.forEach(Machine::pause);
+        });
+    var _ = host.client.sql(DATABASE, block, "key", () -> CompletableFuture.completedFuture(null));
+    lone.until("the pause", () -> !paused.isEmpty());
+    lone.consensus.delayElection(Duration.ofMinutes(1));
+    lone.world.runFor(Duration.ofSeconds(22));
+    paused.forEach(Machine::resume);
+    var repeat =
+        host.client.untilDecided(() ->
+            host.client.sql(DATABASE, block, "key", () -> CompletableFuture.completedFuture(null)));
+    assertThat(repeat.error()).isEmpty();
+    assertThat(host.rows("SELECT m FROM assets")).hasToString("[[1]]");
+  }
+
   @Test
   void aSuspendedBlockHoldsNoTableAndThenComparesItsRowsAgain() {
     run("INSERT INTO assets VALUES ('a', 1)");

@@ -30,6 +30,7 @@ public final class Liveness {
   private final Loop loop;
   private final long firstIdOfTerm;
   private long reviewedAt;
+  private long awakeSince;
   private long busyAt;
   private long busyBacklog;
   private Duration unwatchedBeforeTerm = Duration.ZERO;
@@ -38,6 +39,7 @@ public final class Liveness {
     this.loop = loop;
     health = new Health(config.silence());
     reviewedAt = loop.nanoTime();
+    awakeSince = reviewedAt;
     busyAt = reviewedAt;
     firstIdOfTerm = state.nextId();
   }
@@ -127,6 +129,16 @@ public final class Liveness {
     return hasWatched(lease) ? own : own.plus(unwatchedBeforeTerm);
   }
 
+  /** Whether this leader has led for so long, without a stall of its own. */
+  public boolean hasBeenAwakeFor(Duration duration) {
+    long time = loop.nanoTime();
+    return time - awakeSince(time) >= duration.toNanos();
+  }
+
+  private long awakeSince(long time) {
+    return time - reviewedAt > health.patience ? time : awakeSince;
+  }
+
   public void termBeganAfter(Duration unwatched) {
     unwatchedBeforeTerm = unwatched;
   }
@@ -171,6 +183,7 @@ public final class Liveness {
 
   void advanceClock() {
     long time = loop.nanoTime();
+    awakeSince = awakeSince(time);
     health.advance(time - reviewedAt);
     reviewedAt = time;
   }

@@ -78,11 +78,9 @@ record BlockHold(Context context, Job job) {
 
   /** Yields {@code commit} once the owners hold the tables, and every check has passed. */
   Outcome<Task, Change> check(long heldSince, Supplier<Outcome<Task, Change>> commit) {
-    if (hasPassed(LONGEST_HOLD, heldSince) && !context.hasLedFor(LONGEST_HOLD)) {
-      // The time may have gone on an outage, in which nobody asked the regions.
-      return release();
+    if (hasPassed(LONGEST_HOLD, heldSince)) {
+      return timeOut();
     }
-    requireInTime(heldSince);
     List<Region> regions = regionsOf(tables());
     if (regions.stream().anyMatch(context.state()::isFailingOver)) {
       return release();
@@ -145,17 +143,16 @@ record BlockHold(Context context, Job job) {
         .prepare(
             job.block().database(),
             new BlockPlan(context, job.block()).encodedCorrection(correction.tableId()),
-            more -> {
-              requireInTime(heldSince);
-              return more.get();
-            },
+            more -> hasPassed(LONGEST_HOLD, heldSince) ? timeOut() : more.get(),
             _ -> stage(from + 1, heldSince, then));
   }
 
-  private void requireInTime(long heldSince) {
-    if (hasPassed(LONGEST_HOLD, heldSince)) {
+  private Outcome<Task, Change> timeOut() {
+    if (context.liveness().hasBeenAwakeFor(LONGEST_HOLD)) {
       throw refusal("its regions did not check it within " + LONGEST_HOLD.toSeconds() + " s");
     }
+    // The time may have gone on an outage or a stall, in which nobody asked the regions.
+    return release();
   }
 
   /** The hold may have begun by another leader's clock. An error only ends it early. */

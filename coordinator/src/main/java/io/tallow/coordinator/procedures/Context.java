@@ -31,7 +31,6 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import io.tallow.wire.runtime.Environment;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -53,7 +52,6 @@ public final class Context {
   private final ClusterClock clock;
   private final CoordinatorConfig config;
   private final Environment environment;
-  private final long termBegan;
   private final Heirs heirs;
   private final FolderCalls folders = new FolderCalls(this);
   private final BackupCuts cuts;
@@ -89,7 +87,6 @@ public final class Context {
     this.clock = clock;
     this.config = config;
     this.environment = environment;
-    this.termBegan = environment.loop().nanoTime();
     this.heirs = new Heirs(state, fitness);
     this.domains = new FailureDomains(state, config.copies());
     this.strays = new Strays(domains);
@@ -172,10 +169,6 @@ public final class Context {
   /** Safe to use, since followers replay a step's changes and never its code. */
   public RandomGenerator random() {
     return environment.loop().random();
-  }
-
-  boolean hasLedFor(Duration time) {
-    return environment.loop().nanoTime() - termBegan >= time.toNanos();
   }
 
   public long wallNanos() {

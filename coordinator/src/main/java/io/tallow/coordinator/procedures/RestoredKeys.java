@@ -8,7 +8,6 @@ import io.tallow.model.Database;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Result;
-import io.tallow.procedure.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +36,8 @@ record RestoredKeys(List<SpentKeys.Scoped> spent, List<StatementKeys.Noted> trie
 
   /**
    * A change that only adds spends no key. Only its result stops a repeat, and a restore brings no
-   * results, so the latest of their keys count as spent. They displace none that were.
+   * results, so the latest of their keys count as spent, whether they succeeded or failed. They
+   * displace none that were.
    */
   private static Stream<SpentKeys.Scoped> ofResults(
       Ledger<Task> ledger, Set<String> databases, int room) {
@@ -51,7 +51,7 @@ record RestoredKeys(List<SpentKeys.Scoped> spent, List<StatementKeys.Noted> trie
           && key != null
           && databases.contains(database)
           && key.startsWith(SpentKeys.textOf(database, ""))
-          && result.status() == Status.SUCCEEDED
+          && !Senders.wasNotAwaited(result)
           && result.id() > ledger.lastSuccess(SchemaChanges.DROP_DATABASE, database)) {
         List<String> own = keys.computeIfAbsent(database, _ -> new ArrayList<>());
         if (own.size() < SpentKeys.MOST_OF_A_DATABASE) {

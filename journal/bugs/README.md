@@ -474,6 +474,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A cancellation made two sites serve, and `forget` stopped a live archive](a-cancellation-made-two-sites-serve.md) (`HandOverTest`, `ArchiveTest`)
 - [A blackout failed a block that held its tables](a-blackout-failed-a-held-block.md) (`BlockCommitTest`)
 - [A failed cancellation still counted](a-failed-cancellation-still-counted.md) (`HandOverTest`)
+- [A restore missed a cancellation by 0.6.0](a-restore-missed-a-cancellation-by-0-6-0.md) (`HandOverTest`, `S3ArchiveTest`)
 - [Large commits made a chain that no heap held](a-chain-larger-than-a-heap.md) (`ArchiveMishapsTest`, `EarlierArchiveTest`)
 - [A keyed statement ran again at the next site](a-keyed-statement-ran-again-at-the-next-site.md) (`HandOverTest`, `InheritedKeysTest`)
 - [A lost file passed the lag and a hand-over](a-lost-archive-file-went-unnoticed.md) (`ArchiveMishapsTest`, `ArchiveOnBadStoresTest`)
@@ -645,6 +646,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A hold ran on while disks were full](a-hold-ran-on-while-disks-were-full.md) (`AlertsTest`)
 - [One late answer gave a node its time for orders anew](a-late-answer-renewed-the-time-for-orders.md) (`BusyNodesTest`)
 - [A second look moved the wrong ends](a-second-look-moved-the-wrong-ends.md) (`HeldAlarmsTest`)
+- [An alarm resolved as its row aged into a baseline](an-alarm-resolved-as-its-row-aged-into-a-baseline.md) (`HeldAlarmsTest`)
 - [On full disks, a silent node was never failed over](full-disks-stopped-failovers-of-silent-nodes.md) (`StandingConditionsTest`)
 - [A late leader counted serving regions as unavailable](late-leader-counted-regions-as-unavailable.md) (`OutageReportTest`)
 - [A path that lost large packets stopped queries for good](path-without-large-packets-stopped-queries.md) (`StandingConditionsTest`, `NettyNetworkTest`)

@@ -22,6 +22,7 @@ public final class Relay implements AutoCloseable {
   private ServerSocket listener;
   private String holdAt;
   private int held;
+  private volatile UnaryOperator<String> rewriteRequests = UnaryOperator.identity();
   private volatile UnaryOperator<String> rewriteReplies = UnaryOperator.identity();
 
   public Relay(URI server) throws IOException {
@@ -42,6 +43,11 @@ public final class Relay implements AutoCloseable {
   /** Changes each piece that the server sends, read as one character a byte. */
   public void rewriteReplies(UnaryOperator<String> rewrite) {
     rewriteReplies = rewrite;
+  }
+
+  /** The same for what the server is sent. */
+  public void rewriteRequests(UnaryOperator<String> rewrite) {
+    rewriteRequests = rewrite;
   }
 
   public synchronized int held() {
@@ -102,6 +108,7 @@ public final class Relay implements AutoCloseable {
         String piece = new String(buffer, 0, length, ISO_8859_1);
         if (areRequests) {
           awaitRelease(piece);
+          piece = rewriteRequests.apply(piece);
         } else {
           piece = rewriteReplies.apply(piece);
         }

@@ -217,6 +217,35 @@ final class HandOverTest extends SqlStage {
   }
 
   @Test
+  void aCancelledHandOversNameDoesNotStandForALaterOne() {
+    begin();
+    Wish cancelled = handOver();
+    assertThat(cancel()).isEmpty();
+    var release = stage.cluster.holdStorageRequests(StorageRequest.GateWrites.class::isInstance);
+    stage.await(stage.start(new Operation.HandOver()));
+    stage.until("its orders", () -> stage.isAt("hand_over", "stop_writes"));
+    archive.awaitRound();
+    var second = new StageArchive(new Stage(2), archive.folder());
+    assertThat(second.tryRestore(DATABASE, DATABASE, cancelled, Ttl.KEEP))
+        .contains("was cancelled");
+
+    release.complete(null);
+    second.restore(DATABASE, DATABASE, handOver(), Ttl.KEEP);
+  }
+
+  /** A leader of 0.6.0 may cancel it, and leaves no trace in the archive until its next round. */
+  @Test
+  void aHandOverAtVersion6IsNotTakenOnItsName() {
+    var old = new SqlStage(Stage.heldAtVersion(6)) {};
+    old.run(tableWithTtl("none"), days(1, 10));
+    archive = StageArchive.start(old.stage, root.resolve("archive"));
+    var second = new StageArchive(new Stage(2), archive.folder());
+    assertThat(second.tryRestore(DATABASE, DATABASE, handOver(), Ttl.KEEP))
+        .contains("stop the old site");
+    second.restore(DATABASE, DATABASE, archive.latest(), Ttl.KEEP);
+  }
+
+  @Test
   void aForcedCancellationIsRecordedToo() {
     begin();
     Wish named = handOver();
@@ -486,6 +515,18 @@ final class HandOverTest extends SqlStage {
   }
 
   @Test
+  void aKeyedCreationThatFailedDoesNotRunAtTheNextSite() {
+    begin();
+    String create = "CREATE TABLE scratch (id BIGINT PRIMARY KEY)";
+    run(create);
+    assertThat(keyed(client, create).error()).contains("exists");
+    run("DROP TABLE scratch");
+    Stage there = new Stage(2);
+    new StageArchive(there, archive.folder()).attach(DATABASE, DATABASE, handOver(), Ttl.KEEP);
+    assertThat(keyed(new TextClient(there.world, there.cluster), create).status()).isEqualTo(409);
+  }
+
+  @Test
   void aKeyedColumnStaysDroppedThroughTwoHandOvers() {
     begin();
     String add = "ALTER TABLE t ADD m BIGINT";
@@ -507,7 +548,7 @@ final class HandOverTest extends SqlStage {
   }
 
   private Wish handOver() {
-    String reply = stage.run(new Operation.HandOver()).subject();
+    String reply = archive.stage().run(new Operation.HandOver()).subject();
     return Wish.of(reply.replaceAll(".*\\(history (.*)\\)", "$1"), null, 0);
   }
 

@@ -61,23 +61,25 @@ public record ArchiveState(
    *
    * @param tries how many tries to cancel it have begun to write to the archive
    * @param voidTries how many of those began before it was last asked for, and cannot succeed now
+   * @param priorRound the archive's last round before it began
    */
   @Since(value = 6, hint = true)
   public record HandOver(
       long number,
       Phase phase,
       @Since(value = 7, hint = true) int tries,
-      @Since(value = 7, hint = true) int voidTries) {
+      @Since(value = 7, hint = true) int voidTries,
+      @Since(value = 7, hint = true) long priorRound) {
     public HandOver in(Phase next) {
-      return new HandOver(number, next, tries, voidTries);
+      return new HandOver(number, next, tries, voidTries, priorRound);
     }
 
     public HandOver withAnotherTry() {
-      return new HandOver(number, phase, tries + 1, voidTries);
+      return new HandOver(number, phase, tries + 1, voidTries, priorRound);
     }
 
     public HandOver askedForAgain() {
-      return new HandOver(number, phase, tries, tries);
+      return new HandOver(number, phase, tries, tries, priorRound);
     }
   }
 

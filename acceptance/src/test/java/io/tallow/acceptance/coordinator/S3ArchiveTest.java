@@ -15,8 +15,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archive in a real MinIO, written by one server and restored by another. */
 class S3ArchiveTest {
@@ -154,6 +156,41 @@ class S3ArchiveTest {
       assertThatThrownBy(() -> tallow(first, "archive", "hand-over", "--cancel"))
           .hasMessageContaining("another site has taken over, and");
       assertThat(first.client().write("north", "t,farm=a n=9i 9").status()).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void anAttachRecordsItsTakeoverThoughTheBucketRefusesThatOnce() throws Exception {
+    takeOverDespiteOneRefusal("restore", "--all", "--attach", PLACE);
+  }
+
+  @Test
+  @ExpectedToFail("a passing refusal looks like a bucket that the site may only read")
+  void aCopyRecordsItsTakeoverThoughTheBucketRefusesThatOnce() throws Exception {
+    takeOverDespiteOneRefusal("restore", "--all", PLACE);
+  }
+
+  private void takeOverDespiteOneRefusal(String... restore) throws Exception {
+    try (var minio = new Minio(folder);
+        var link = new Relay(URI.create(minio.endpoint));
+        var first = minio.start("first", minio.endpoint, SECRET);
+        var second = minio.start("second", link.url(), SECRET)) {
+      first.client().execute(null, "CREATE DATABASE north");
+      write(first, 1);
+      tallow(first, "archive", "start", PLACE);
+      Pause.until("a round", LIMIT, () -> isTrue(first, "recoverable_to IS NOT NULL"));
+      tallow(first, "archive", "hand-over");
+
+      // Under another name the upload's signature is wrong, which gets a 403.
+      var wasRefused = new AtomicBoolean();
+      link.rewriteRequests(piece ->
+          piece.startsWith("PUT ") && piece.contains("/hand-over-") && !wasRefused.getAndSet(true)
+              ? piece.replace("/hand-over-", "/misspelled")
+              : piece);
+      tallow(second, restore);
+      assertThat(wasRefused).isTrue();
+      assertThatThrownBy(() -> tallow(first, "archive", "hand-over", "--cancel"))
+          .hasMessageContaining("another site has taken over, and");
     }
   }
 

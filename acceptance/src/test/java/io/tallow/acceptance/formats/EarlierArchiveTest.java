@@ -67,7 +67,11 @@ class EarlierArchiveTest {
         SingleServer.start(
             Files.createDirectory(folder.resolve("second")), List.of(), "-Xmx400m")) {
       TallowClient client = second.client();
-      order(client, "restore?all=true&attach=true&history=%s&%s".formatted(history, archive));
+      String attach = "restore?all=true&attach=true&%s&history=".formatted(archive);
+      assertThat(client.post("/admin/" + attach + history, new byte[0]).text())
+          .as("0.6.0 records no cancellation")
+          .contains("stop the old site");
+      order(client, attach + history.replaceAll("@.*", ""));
       assertThat(
               client
                   .execute("north", "SELECT details FROM assets WHERE name = 'edition'")

@@ -43,7 +43,20 @@ public record ArchiveCalls(Context context) {
   }
 
   CompletableFuture<RestoreSource> source(String folder, Archived.Wish wish) {
-    return find(folder, wish).thenCompose(point -> source(folder, point, wish.needsHandOver()));
+    return find(folder, wish)
+        .thenCompose(point -> source(folder, point, wish.needsHandOver()))
+        .thenApply(found -> {
+          if (wish.needsHandOver() && isAmidLaterHandOver(found, wish.leastRound())) {
+            throw HandOverOutcome.cancelled();
+          }
+          return found;
+        });
+  }
+
+  /** Its rounds may still lack acknowledged writes. */
+  private static boolean isAmidLaterHandOver(RestoreSource found, long namedRound) {
+    ArchiveState.HandOver handOver = requireNonNull(found.header().handOver());
+    return namedRound <= handOver.priorRound() && handOver.phase() != ArchiveState.Phase.COMPLETE;
   }
 
   /**
@@ -70,6 +83,9 @@ public record ArchiveCalls(Context context) {
               .thenApply(open -> {
                 if (needsHandOver && open != first) {
                   throw HandOverOutcome.cancelled();
+                }
+                if (needsHandOver && !header.recordsCancellations()) {
+                  throw HandOverOutcome.unrecorded();
                 }
                 return new RestoreSource(header, point, outcome.idOf(open));
               });

@@ -63,7 +63,8 @@ public final class ArchivedTables {
             checkpoint.tokens(),
             checkpoint.alerts(),
             checkpoint.keys(),
-            checkpoint.handOver()));
+            checkpoint.handOver(),
+            checkpoint.recordsCancellations()));
   }
 
   public byte[] tables(int first, int end) {

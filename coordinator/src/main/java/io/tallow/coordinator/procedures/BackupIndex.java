@@ -85,7 +85,8 @@ record BackupIndex(BackupFolder folder) {
       @Nullable List<Token> tokens,
       @Since(value = 6, hint = true) @Nullable List<Alert> alerts,
       @Since(value = 7, hint = true) @Nullable RestoredKeys keys,
-      @Since(value = 7, hint = true) ArchiveState.@Nullable HandOver handOver) {
+      @Since(value = 7, hint = true) ArchiveState.@Nullable HandOver handOver,
+      @Since(value = 7, hint = true) boolean recordsCancellations) {
     List<Member> databases() {
       return database != null
           ? List.of(new Member(database, tables))
@@ -312,7 +313,8 @@ record BackupIndex(BackupFolder folder) {
                 tokens,
                 stored,
                 null,
-                null)
+                null,
+                false)
             : new Header(
                 format,
                 members.getFirst().database(),
@@ -324,7 +326,8 @@ record BackupIndex(BackupFolder folder) {
                 null,
                 stored,
                 null,
-                null);
+                null,
+                false);
     return Parallel.each(folder.loop(), writes.iterator(), Supplier::get).thenApply(_ -> header);
   }
 

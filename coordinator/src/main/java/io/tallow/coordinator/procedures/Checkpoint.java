@@ -12,6 +12,7 @@ import io.tallow.model.Alert;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
 import io.tallow.model.draft.StagedName;
+import io.tallow.model.version.Feature;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Procedure;
 import io.tallow.wire.ArchiveState;
@@ -158,6 +159,10 @@ public final class Checkpoint {
   ArchiveState.@Nullable HandOver handOver() {
     ArchiveState archive = state.archive();
     return archive != null && archive.refusesWrites() ? archive.handOver() : null;
+  }
+
+  boolean recordsCancellations() {
+    return Feature.RECORDED_CANCELLATIONS.isOn(state.version());
   }
 
   Stream<Region> regions() {

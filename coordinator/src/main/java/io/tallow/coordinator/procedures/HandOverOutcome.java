@@ -81,14 +81,19 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
     return FolderCalls.within(PATIENCE, folder.files(), "it does not answer", work);
   }
 
-  /** Fails if the old site may serve again. A restore needs no right to write the folder. */
-  static CompletableFuture<Done> take(ArchiveFolder folder, String id) {
+  /**
+   * Fails if the old site may serve again. A restore needs no right to write the folder. But if it
+   * {@code hasWritten} there, it has that right, and waits for a refusal to pass.
+   */
+  static CompletableFuture<Done> take(ArchiveFolder folder, String id, boolean hasWritten) {
+    String file = ArchiveFolder.outcomeOf(id);
+    byte[] taken = TAKEN.getBytes(UTF_8);
     return folder
         .requireAnyHistory()
         .thenCompose(_ ->
-            folder
-                .files()
-                .writeIfAbsentAndAllowed(ArchiveFolder.outcomeOf(id), TAKEN.getBytes(UTF_8)))
+            hasWritten
+                ? folder.files().writeIfAbsent(file, taken)
+                : folder.files().writeIfAbsentAndAllowed(file, taken))
         .exceptionally(failure -> {
           // The restore has its rows, and a later try or leader may be able to record that.
           throw new TallowException(
@@ -113,6 +118,14 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
         ErrorCode.INVALID_VALUE,
         "that hand-over was cancelled, and the old site may serve again; hand over anew, or make a"
             + " copy by naming the history without its round");
+  }
+
+  static TallowException unrecorded() {
+    return new TallowException(
+        ErrorCode.INVALID_VALUE,
+        "the folder has that round, but cannot show whether the hand-over was cancelled, since it was"
+            + " made at cluster version 6; check that system.archive there still shows it as complete,"
+            + " stop the old site, and name the history without its round");
   }
 
   private static boolean isCancelled(Optional<String> outcome) {

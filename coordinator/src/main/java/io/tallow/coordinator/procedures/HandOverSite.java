@@ -150,7 +150,8 @@ public sealed interface HandOverSite extends Task {
             "writes would stop for as long as the archive's first round takes; wait until"
                 + " tallow cluster status shows one");
       }
-      var own = new HandOver(context.state().index(), Phase.REFUSES_STATEMENTS, 0, 0);
+      long priorRound = archive.head() == null ? 0 : archive.head().round();
+      var own = new HandOver(context.state().index(), Phase.REFUSES_STATEMENTS, 0, 0, priorRound);
       return context.next(new AwaitStatements(own.number()), set(context, own));
     }
   }

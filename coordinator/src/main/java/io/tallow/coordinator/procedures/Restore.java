@@ -561,7 +561,9 @@ public sealed interface Restore extends Task {
             .folders()
             .call(
                 job.folder(),
-                index -> HandOverOutcome.take(new ArchiveFolder(index.folder()), handOver),
+                index ->
+                    HandOverOutcome.take(
+                        new ArchiveFolder(index.folder()), handOver, job.claim() != null),
                 _ -> show(context, List.of()));
       }
       Whole whole = job.whole();

@@ -50,6 +50,9 @@ public enum Feature {
   /** The catalog says which databases are being restored. */
   RESTORE_MARKS(7),
 
+  /** No leader cancels a hand-over without writing that to the archive. */
+  RECORDED_CANCELLATIONS(7),
+
   /** Storage nodes read the archive's files back. */
   READ_BACK(7),
 

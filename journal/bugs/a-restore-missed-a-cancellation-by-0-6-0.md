@@ -1,0 +1,17 @@
+# A restore missed a cancellation by 0.6.0
+
+**Found** by an outside test. A site on 0.6.0 handed over, cancelled and took more rows. A restore of `HISTORY@ROUND` before its next round succeeded without those rows, and both sites took writes.
+
+**Cause.** Release 0.6.0 neither writes nor reads a hand-over's outcome, and the restore took the missing file for consent.
+
+**Fix.** A restore refuses the name of a hand-over at cluster version 6. Its error tells the operator to check the old site, stop it, and leave out the round.
+
+**Cost.** A hand-over from 0.6.0 that nobody cancelled is refused too. No rule can do better: until the old site's next round, the archive has the same bytes in both cases. Waiting for that round proves nothing either, since the old site may be down, or cancel just after it.
+
+**The same mistake elsewhere.** The tester suspected two more cases, and both showed:
+
+- A cancelled hand-over's name was accepted during a later one, whose rounds may still lack writes. A hand-over now records the last round before it, and an earlier name is refused until it is complete.
+- One 403 for the takeover's upload counted as a read-only bucket, so the old site could still cancel. An attach has written its claim there, so it now waits for the refusal to pass.
+  This stays open for a restore that copies. It writes nothing else, and any number of refusals may come from a passing fault or from a lasting lack of the right. Closing it means refusing takeovers from read-only archives, or having the operator say which it is.
+
+**Test.** `HandOverTest.aHandOverAtVersion6IsNotTakenOnItsName` and `aCancelledHandOversNameDoesNotStandForALaterOne`, `EarlierArchiveTest`, and `S3ArchiveTest.anAttachRecordsItsTakeoverThoughTheBucketRefusesThatOnce`.

@@ -62,6 +62,7 @@ public record ArchiveState(
    * @param tries how many tries to cancel it have begun to write to the archive
    * @param voidTries how many of those began before it was last asked for, and cannot succeed now
    * @param priorRound the archive's last round before it began
+   * @param priorHistory the history of that round, since another may begin meanwhile
    */
   @Since(value = 6, hint = true)
   public record HandOver(
@@ -69,17 +70,18 @@ public record ArchiveState(
       Phase phase,
       @Since(value = 7, hint = true) int tries,
       @Since(value = 7, hint = true) int voidTries,
-      @Since(value = 7, hint = true) long priorRound) {
+      @Since(value = 7, hint = true) long priorRound,
+      @Since(value = 7, hint = true) @Nullable String priorHistory) {
     public HandOver in(Phase next) {
-      return new HandOver(number, next, tries, voidTries, priorRound);
+      return new HandOver(number, next, tries, voidTries, priorRound, priorHistory);
     }
 
     public HandOver withAnotherTry() {
-      return new HandOver(number, phase, tries + 1, voidTries, priorRound);
+      return new HandOver(number, phase, tries + 1, voidTries, priorRound, priorHistory);
     }
 
     public HandOver askedForAgain() {
-      return new HandOver(number, phase, tries, tries, priorRound);
+      return new HandOver(number, phase, tries, tries, priorRound, priorHistory);
     }
   }
 

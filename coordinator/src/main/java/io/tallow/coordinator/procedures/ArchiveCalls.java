@@ -56,7 +56,9 @@ public record ArchiveCalls(Context context) {
   /** Its rounds may still lack acknowledged writes. */
   private static boolean isAmidLaterHandOver(RestoreSource found, long namedRound) {
     ArchiveState.HandOver handOver = requireNonNull(found.header().handOver());
-    return namedRound <= handOver.priorRound() && handOver.phase() != ArchiveState.Phase.COMPLETE;
+    return requireNonNull(found.point()).history().equals(handOver.priorHistory())
+        && namedRound <= handOver.priorRound()
+        && handOver.phase() != ArchiveState.Phase.COMPLETE;
   }
 
   /**

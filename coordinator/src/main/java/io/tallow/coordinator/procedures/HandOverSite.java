@@ -151,7 +151,14 @@ public sealed interface HandOverSite extends Task {
                 + " tallow cluster status shows one");
       }
       long priorRound = archive.head() == null ? 0 : archive.head().round();
-      var own = new HandOver(context.state().index(), Phase.REFUSES_STATEMENTS, 0, 0, priorRound);
+      var own =
+          new HandOver(
+              context.state().index(),
+              Phase.REFUSES_STATEMENTS,
+              0,
+              0,
+              priorRound,
+              archive.history());
       return context.next(new AwaitStatements(own.number()), set(context, own));
     }
   }

@@ -56,6 +56,33 @@ Twelve seconds leave about 70 spare core-seconds on that rig. These are cores, o
 
 At the sixth kill, the worst of that run, new owners were chosen after 2.1 s. Regions with an open heir served after 2.2, 3.1 and 3.9 s, and the others after 2.8, 4.9 and 7.9. The last were on the host that had restarted one turn before.
 
+## In turn with 0.6.0
+
+4212f71c7 and 0.6.0 took turns on a 32-core AMD EPYC machine, with the nodes on 16 cores and 61 to 97 minutes stored. That commit's `bin/time-recovery` is the method. No answer was wrong, and no failover false.
+
+| | 0.6.0 | | | New | | |
+|---|---|---|---|---|---|---|
+| Run | 1 | 3 | 5 | 2 | 4 | 6 |
+| The cores waited for their host, s | 2 | 155 | 47 | **1,279** | **1,593** | 1 |
+| Busy cores before the faults | 11.1 | 10.2 | 10.0 | 10.8 | 9.4 | 8.4 |
+| Write p99, ms | 86 | 104 | 108 | 770 | 75 | Cut off |
+| A turbine's query, p99 | 55 | 63 | 77 | 651 | 38 | Cut off |
+| Blackout: blind, s | 48.3 | 40.0 | 42.7 | 34.4 | 43.2 | 24.5 |
+| Caught up | 52.2 | 43.6 | 48.9 | Over 60 | Over 60 | 29.7 |
+| Calm | Over 60 | Over 60 | Over 60 | Over 60 | Over 60 | 37.7 |
+| Restarts: blind | 14.3 | 11.5 | 13.5 | 86.1 | 11.0 | Cut off |
+| Calm after the last | Over 60 | 25.3 | Over 60 | Over 60 | Over 60 | Cut off |
+
+**Every target is missed, since each is for the worst of three runs.** Two of the new code's three lost about a sixth of their processor time to the machine's host, and we cannot tell in which phases. In the first, 8 requests were unanswered after 120 s.
+Its one quiet run met the blackout's 28 s, and reached the hour that we had for all six before its restarts. So a gain in blackouts is likely, and agrees with the rig. **No gain in restarts is shown.** The comparison needs repeating.
+
+## What stands in the way
+
+- **A blackout.** Starting and opening fill the cores for 16 s on the rig, before any client is served. A storage node's compiler alone then has had 0.6 of the 1.7 s that it needs. Images avoid that, and we know no other way with a JVM for each node.
+- **Restarts.** One restart takes nearly all that 12 s leave, so any loss of cores tips the cluster into an overload that lasts until the restarts end. Regions still pile up, and heirs are used up by the seventh kill.
+- **Calm** comes late because regions return, heirs fill and new nodes compile for a minute, where a usual second's p99 is already 50 to 90 ms. We did not work on that.
+- **Left to try:** the first leader begins 4.5 s after the coordinators listen, and up to two cores idle meanwhile. Storage nodes do not yet load their regions while they wait for orders.
+
 ## A killed host on 32 cores
 
 One run of 4ece94775 on the Intel rig had eight kills, each amid 40 schema changes. **It was not in turn with 0.6.0, nor on a quiet machine:** tests ran beside it, the disk was 87% full, and it began 90 s after a load of 25 minutes' rows, with 12.7 cores busy.
@@ -66,7 +93,7 @@ One run of 4ece94775 on the Intel rig had eight kills, each amid 40 schema chang
 | A probe alone, s | 0.19 | 0.09 | 0.10 | 0.57 | 0.48 | 0.67 | 0.42 | 0.23 |
 | Blind, s | 0.88 | 0.58 | 0.80 | 1.90 | 2.38 | 1.88 | 3.03 | 2.29 |
 
-**The target of 1 s is missed.** From the fourth kill on, the cluster had not come to rest in between, as the probes show. A failover now ends 0.2 to 0.7 s after the kill, and its own steps take under 40 ms of that. The rest is probably the time until the killed processes' sockets close.
+**The target of 1 s is missed.** From the fourth kill on, the cluster had not come to rest in between, as the probes show. A failover now ends 0.2 to 0.7 s after the kill, and its own steps took under 40 ms of that, in the one of each kill that we read. The rest is probably the time until the killed processes' sockets close.
 We do not know whether the later kills are worse than 0.6.0's. One suspect is the new [limit on narrow scans](the-order-of-a-recovery.md#blackouts), which serves the newest first just after a takeover.
 
 ## Warm images

@@ -58,7 +58,7 @@ At the sixth kill, the worst of that run, new owners were chosen after 2.1 s. Re
 
 ## In turn with 0.6.0
 
-4212f71c7 and 0.6.0 took turns on a 32-core AMD EPYC machine, with the nodes on 16 cores and 61 to 97 minutes stored. That commit's `bin/time-recovery` is the method. No answer was wrong, and no failover false.
+4212f71c7 and 0.6.0 took turns on a 32-core AMD EPYC machine, with the nodes on 16 cores and 61 to 97 minutes stored. That commit's `bin/time-recovery` is the method. No failover was false. No answer was wrong in the first five runs, and the sixth was cut off before its count.
 
 | | 0.6.0 | | | New | | |
 |---|---|---|---|---|---|---|
@@ -74,7 +74,7 @@ At the sixth kill, the worst of that run, new owners were chosen after 2.1 s. Re
 | Calm after the last | Over 60 | 25.3 | Over 60 | Over 60 | Over 60 | Cut off |
 
 **Every target is missed, since each is for the worst of three runs.** Two of the new code's three lost about a sixth of their processor time to the machine's host, and we cannot tell in which phases. In the first, 8 requests were unanswered after 120 s.
-Its one quiet run met the blackout's 28 s, and reached the hour that we had for all six before its restarts. So a gain in blackouts is likely, and agrees with the rig. **No gain in restarts is shown.** The comparison needs repeating.
+Its one quiet run met the blackout's 28 s, and reached the hour that we had for all six before its restarts. So a gain in blackouts is likely, and agrees with the rig. **No gain in restarts is shown.** Nor are those alike: the new code's began once the cluster was calm again, under a second generator, and 0.6.0's followed the blackout at once. The comparison needs repeating.
 
 ## What stands in the way
 

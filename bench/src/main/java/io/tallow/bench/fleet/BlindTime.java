@@ -36,6 +36,17 @@ final class BlindTime {
         .reduce(of(fault, rounds), Math::max);
   }
 
+  /** The longest probe that ran while no fault was watched, in seconds. */
+  static double apartFrom(List<Fault> faults, List<Round> rounds) {
+    return rounds.stream()
+        .filter(round ->
+            faults.stream()
+                .allMatch(fault -> round.end() < fault.start() || round.start() > fault.end()))
+        .mapToDouble(round -> (round.end() - round.start()) / 1e6)
+        .max()
+        .orElse(0);
+  }
+
   /** In seconds, or NaN if some tenant finished no probe that began after the fault. */
   static double of(Fault fault, List<Round> rounds) {
     Map<String, Long> firstEnds = new HashMap<>();

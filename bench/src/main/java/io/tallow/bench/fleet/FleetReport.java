@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -27,7 +26,13 @@ import org.HdrHistogram.Histogram;
 
 /** Merges the results of one or more generators, prints them, and gives the verdict. */
 public final class FleetReport {
+  static final String BLACKOUT = "blackout";
+
   private static final double PROMISED_SECONDS = 30;
+
+  /** The 30 s are for the failure of some hosts. A whole cluster has a minute to recover. */
+  private static final double PROMISED_AFTER_BLACKOUT = 60;
+
   private static final double GIGABYTE = 1e9;
 
   private final List<FleetResult> results;
@@ -53,22 +58,41 @@ public final class FleetReport {
     peak = new PeakReport(timeline, faults, rounds, FalseFailovers.among(failovers, faults));
   }
 
-  /**
-   * Whether every answer was right, and every fault was overcome, within the promised time if one
-   * holds.
-   */
+  /** Whether every answer was right, and every fault was overcome within the promised time. */
   public boolean passed() {
-    return Stream.of(Problem.values()).allMatch(kind -> count(kind) == 0)
-        && episodes.stream().allMatch(Episode::recovered)
-        && faults.stream()
-            .allMatch(fault -> BlindTime.ofAllRegions(fault, rounds) <= promisedSeconds(fault));
+    return brokenPromises().isEmpty();
   }
 
-  /** The promise is for the failure of one host. */
+  private List<String> brokenPromises() {
+    var broken = new ArrayList<String>();
+    if (Stream.of(Problem.values()).anyMatch(kind -> count(kind) > 0)) {
+      broken.add("requests failed or were answered wrongly");
+    }
+    episodes.stream()
+        .filter(each -> !each.recovered())
+        .forEach(each -> broken.add("did not calm down after " + each.kind()));
+    for (Fault fault : faults) {
+      double blind = BlindTime.ofAllRegions(fault, rounds);
+      if (Double.isNaN(blind)) {
+        broken.add("a tenant finished no probe after " + fault.kind());
+      } else if (blind > promisedSeconds(fault)) {
+        broken.add("%s was blind for %s s".formatted(fault.kind(), format(blind)));
+      }
+    }
+    double apart = BlindTime.apartFrom(faults, rounds);
+    if (apart > PROMISED_SECONDS) {
+      broken.add("a probe apart from the faults took " + format(apart) + " s");
+    }
+    return broken;
+  }
+
   private static double promisedSeconds(Fault fault) {
-    return Set.of("blackout", Watch.OUTSIDE).contains(fault.kind())
-        ? Double.MAX_VALUE
-        : PROMISED_SECONDS;
+    return switch (fault.kind()) {
+      case BLACKOUT -> PROMISED_AFTER_BLACKOUT;
+      // Nobody knows what it was, or when it ended.
+      case Watch.OUTSIDE -> Double.MAX_VALUE;
+      default -> PROMISED_SECONDS;
+    };
   }
 
   void printTimeline(PrintWriter out) {
@@ -85,6 +109,9 @@ public final class FleetReport {
     }
     if (!faults.isEmpty() && episodes.isEmpty()) {
       out.println(blindTimes());
+      out.printf(
+          "The longest probe apart from the faults took %s s.%n%n",
+          format(BlindTime.apartFrom(faults, rounds)));
     }
     if (!results.getFirst().costs().isEmpty()) {
       out.println(costs());
@@ -120,7 +147,9 @@ public final class FleetReport {
                 "false failover of %s at %s%n",
                 each.node(), Instant.ofEpochMilli(each.start() / 1000)));
     out.printf("%d failovers, %d false%n", failovers.size(), needless.size());
-    out.println((passed() ? "PASSED: " : "FAILED: ") + String.join("; ", figures(roles)));
+    var verdict = new ArrayList<>(brokenPromises());
+    verdict.addAll(figures(roles));
+    out.println((passed() ? "PASSED: " : "FAILED: ") + String.join("; ", verdict));
     out.flush();
   }
 
@@ -138,9 +167,6 @@ public final class FleetReport {
               .formatted(
                   cores > 0 ? "%.0f%% busy, ".formatted(100 * cores / steady.cores()) : "",
                   100 * timeline.calmShare(steady.start(), steady.end())));
-      episodes.stream()
-          .filter(each -> !each.recovered())
-          .forEach(each -> figures.add("did not calm down after " + each.kind()));
     }
     double highest = results.stream().mapToDouble(FleetResult::highestMultiple).min().orElseThrow();
     if (highest >= 0) {

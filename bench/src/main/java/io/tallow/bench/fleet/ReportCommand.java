@@ -24,10 +24,18 @@ import picocli.CommandLine.Parameters;
     name = "report",
     description = "Merges results saved by `tallow bench fleet --out`, and prints them.")
 public final class ReportCommand implements Callable<Integer> {
-  private static final long FAULT_LASTS = 30 * Clock.SECOND;
-  private static final long BLACKOUT_LASTS = 180 * Clock.SECOND;
+  /** How long a fault is taken to last if its line gives no end. */
+  private static final long USUAL_LENGTH = 20 * Clock.SECOND;
+
+  /** A fault is watched for so long after its end, since a host's return can do harm too. */
+  private static final long AFTERMATH = 10 * Clock.SECOND;
+
+  private static final long BLACKOUTS_AFTERMATH = 180 * Clock.SECOND;
+  private static final String TIME = "\\d{10}(?:\\.\\d+)?";
   private static final Pattern FAULT_LINE =
-      Pattern.compile("(\\d{10}(?:\\.\\d+)?)\\s+(\\S+)(?:\\s+(\\d{1,6})\\b)?\\s*(.*)");
+      Pattern.compile(
+          "(?<start>%s)(?:-(?<end>%s))?\\s+(?<kind>\\S+)(?:\\s+(?<lost>\\d{1,6})\\b)?\\s*(?<remark>.*)"
+              .formatted(TIME, TIME));
 
   @Parameters(arity = "1..*", paramLabel = "RESULT", description = "One file for each shard.")
   private List<Path> files = new ArrayList<>();
@@ -36,8 +44,9 @@ public final class ReportCommand implements Callable<Integer> {
       names = "--faults",
       paramLabel = "FILE",
       description =
-          "Faults made from outside, one a line in order of time: Unix time in seconds, a word for"
-              + " the kind, and optionally the number of storage nodes lost and a remark.")
+          "Faults made from outside, one a line in order of time: Unix time in seconds or"
+              + " START-END, a word for the kind, and optionally the number of storage nodes lost"
+              + " and a remark.")
   private @Nullable Path faultFile;
 
   @Option(names = "--timeline", description = "Print each second's figures first.")
@@ -70,13 +79,30 @@ public final class ReportCommand implements Callable<Integer> {
         throw new IOException(
             file + ": expected a line like '1767225600.25 power 3', got: " + line);
       }
-      long start = new BigDecimal(parts.group(1)).movePointRight(6).longValue();
-      int lost = parts.group(3) == null ? 0 : Integer.parseInt(parts.group(3));
-      long lasts = parts.group(2).equals("blackout") ? BLACKOUT_LASTS : FAULT_LASTS;
-      long end = Math.min(start + lasts, nextStart - Clock.SECOND);
-      faults.addFirst(new Fault(parts.group(2), parts.group(4), start, end, false, lost));
+      String kind = parts.group("kind");
+      boolean isBlackout = kind.equals(FleetReport.BLACKOUT);
+      long start = micros(parts.group("start"));
+      long end =
+          parts.group("end") != null
+              ? micros(parts.group("end"))
+              : start + (isBlackout ? 0 : USUAL_LENGTH);
+      long watched = end + (isBlackout ? BLACKOUTS_AFTERMATH : AFTERMATH);
+      faults.addFirst(
+          new Fault(
+              kind,
+              parts.group("remark"),
+              start,
+              isBlackout ? end : start,
+              Math.min(watched, nextStart - Clock.SECOND),
+              false,
+              parts.group("lost") == null ? 0 : Integer.parseInt(parts.group("lost")),
+              List.of()));
       nextStart = start;
     }
     return faults;
+  }
+
+  private static long micros(String seconds) {
+    return new BigDecimal(seconds).movePointRight(6).longValue();
   }
 }

@@ -64,6 +64,29 @@ class BlindTimeTest {
             new Fault("blackout", "", 1767225600_000000L, 1767225780_000000L, false, 16));
   }
 
+  @Test
+  void aFaultWithAnEndIsNotChargedWithWhatComesLongAfterIt(@TempDir Path folder)
+      throws IOException {
+    Path file = Files.writeString(folder.resolve("faults"), "1767225600-1767225600 leader\n");
+    Fault fault = ReportCommand.readFaults(file).getFirst();
+    long at = fault.start() / 1000;
+    var rounds = List.of(round("a", at, at + 1200), round("a", at + 28_600, at + 32_000));
+
+    assertThat(BlindTime.of(fault, rounds)).isEqualTo(1.2);
+    assertThat(BlindTime.apartFrom(List.of(fault), rounds)).isEqualTo(3.4);
+  }
+
+  @Test
+  void aBlackoutCountsFromItsEnd(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("faults"), "1767225600-1767225640.5 blackout\n");
+    Fault fault = ReportCommand.readFaults(file).getFirst();
+    long at = fault.start() / 1000;
+    var rounds = List.of(round("a", at + 10, at + 60_000), round("a", at + 41_000, at + 60_500));
+
+    assertThat(BlindTime.of(fault, rounds)).isEqualTo(20);
+    assertThat(BlindTime.apartFrom(List.of(fault), rounds)).isZero();
+  }
+
   private static Round round(String tenant, long start, long end) {
     return new Round(tenant, millis(start), millis(end), false);
   }

@@ -7,6 +7,7 @@ import io.tallow.bench.fleet.FleetResult.Episode;
 import io.tallow.bench.fleet.FleetResult.Failover;
 import io.tallow.bench.fleet.FleetResult.Fault;
 import io.tallow.bench.fleet.FleetResult.History;
+import io.tallow.bench.fleet.FleetResult.Round;
 import io.tallow.bench.fleet.Timeline.Count;
 import io.tallow.bench.load.Gateways;
 import io.tallow.bench.load.GaveUpException;
@@ -20,6 +21,8 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FleetReportTest {
   @Test
@@ -88,6 +91,32 @@ class FleetReportTest {
     assertThat(printed.toString()).contains("NEVER (60)", "did not calm down after freeze");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "power, 1, 30, PASSED",
+    "power, 1, 32, FAILED: power was blind for 32",
+    "blackout, 1, 60, PASSED",
+    "blackout, 1, 62, FAILED: blackout was blind for 62",
+    "power, 100, 129, PASSED",
+    "power, 100, 131, FAILED: a probe apart from the faults took 31"
+  })
+  void judgesEveryProbeByThePromisedTimes(String kind, int start, int end, String verdict) {
+    var rounds =
+        List.of(
+            new Round("a", start * SECOND, end * SECOND, false),
+            new Round("b", SECOND, 2 * SECOND, false),
+            new Round("a", SECOND, (start == 1 ? end : 2) * SECOND, false));
+    var report =
+        new FleetReport(
+            List.of(resultOf(new Measurements(100), rounds)),
+            List.of(new Fault(kind, "", 0, 10 * SECOND, false, 0)));
+    var printed = new StringWriter();
+    report.print(new PrintWriter(printed));
+
+    assertThat(printed.toString()).contains(verdict);
+    assertThat(report.passed()).isEqualTo(verdict.equals("PASSED"));
+  }
+
   @Test
   void aResumedCollectorGoesOnFromWhatItHadAcknowledged() {
     var options = new FleetOptions();
@@ -102,6 +131,11 @@ class FleetReportTest {
   }
 
   private static FleetResult resultOf(Measurements measured, Episode... episodes) {
+    return resultOf(measured, List.of(), episodes);
+  }
+
+  private static FleetResult resultOf(
+      Measurements measured, List<Round> rounds, Episode... episodes) {
     return new FleetResult(
         new FleetResult.History("fleet", 0, Map.of()),
         new FleetResult.Steady(0, 1, 1, 0, 0, Map.of()),
@@ -110,7 +144,7 @@ class FleetReportTest {
         Map.of(),
         measured.problemCounts(),
         measured.problems(),
-        List.of(),
+        rounds,
         List.of(),
         List.of(),
         measured.timeline.pack(),

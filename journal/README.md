@@ -250,6 +250,7 @@ These are roughly in order of time. For the present design, start with [the cost
 - [Three hundred hosts](three-hundred-hosts.md). **Partly superseded** (its figures) by [Three hundred hosts again](three-hundred-hosts-again.md).
 - [Three hundred hosts again, and where their time goes](three-hundred-hosts-again.md)
 - [480 hosts](four-hundred-and-eighty-hosts.md)
+- [Many hosts, after the fixes](the-second-run-of-many-hosts.md)
 - [A cluster that comes to rest](a-cluster-that-comes-to-rest.md)
 
 ## Tools

@@ -805,6 +805,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A test failed when Netty sampled its buffer](a-buffer-that-netty-sampled.md) (`LinkTest`)
 - [A closed connection was moved](a-closed-connection-was-moved.md)
 - [A test that counted turns measured speed](a-count-of-turns-that-measured-speed.md)
+- [A run on many hosts passed whatever it took](the-run-on-many-hosts-passed-whatever-it-took.md) (`FleetReportTest`)
 - [Stand-ins and open files](stand-ins-and-open-files.md)
 - [The paused node was no heir](the-paused-node-was-no-heir.md)
 - [The soak filled its catalog](the-soak-fills-its-catalog.md) (`CatalogSizeTest`)

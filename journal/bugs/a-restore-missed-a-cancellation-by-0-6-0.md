@@ -12,6 +12,6 @@
 
 - A cancelled hand-over's name was accepted during a later one, whose rounds may still lack writes. A hand-over now records the last round before it, and an earlier name is refused until it is complete.
 - One 403 for the takeover's upload counted as a read-only bucket, so the old site could still cancel. An attach has written its claim there, so it now waits for the refusal to pass.
-  This stays open for a restore that copies. It writes nothing else, and any number of refusals may come from a passing fault or from a lasting lack of the right. Closing it means refusing takeovers from read-only archives, or having the operator say which it is.
+  A restore that copies was [mended later](a-refusal-was-taken-for-a-read-only-archive.md).
 
 **Test.** `HandOverTest.aHandOverAtVersion6IsNotTakenOnItsName` and `aCancelledHandOversNameDoesNotStandForALaterOne`, `EarlierArchiveTest`, and `S3ArchiveTest.anAttachRecordsItsTakeoverThoughTheBucketRefusesThatOnce`.

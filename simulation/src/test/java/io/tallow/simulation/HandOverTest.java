@@ -2,6 +2,8 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.procedure.Failure;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.ArchiveRequest;
@@ -352,20 +354,7 @@ final class HandOverTest extends SqlStage {
     begin();
     Wish named = handOver();
     Stage there = new Stage(2);
-    there
-        .leader()
-        .reachOutsideBy(work ->
-            () -> {
-              List<Path> before = outcomes();
-              Object result = work.call();
-              for (Path file : outcomes()) {
-                if (!before.contains(file)) {
-                  Files.delete(file);
-                  throw new IOException("Input/output error");
-                }
-              }
-              return result;
-            });
+    failUploads(there, "/hand-over-", new IOException("Input/output error"));
     var restore =
         new Operation.Restore(DATABASE, "" + archive.folder(), Ttl.KEEP, 0, null, named, false);
     long id = there.await(there.start(restore)).id();
@@ -376,6 +365,48 @@ final class HandOverTest extends SqlStage {
     there.until("its end", () -> there.ledger().result(id) != null);
     assertThat(there.ledger().result(id).failure()).isNull();
     assertThat(cancel()).contains(TAKEN);
+  }
+
+  @Test
+  void aSiteThatMayOnlyReadTakesOverOnlyOnTheOperatorsWord() {
+    begin();
+    Wish named = handOver();
+    archive = new StageArchive(new Stage(2), archive.folder());
+    failUploads(
+        archive.stage(), "/claims/", new TallowException(ErrorCode.INVALID_VALUE, "no permission"));
+    assertThat(archive.tryRestore(DATABASE, DATABASE, named, Ttl.KEEP))
+        .contains("--old-site-stopped");
+    archive.restore("copy", DATABASE, named, Ttl.KEEP);
+    archive.restore(DATABASE, DATABASE, named.withOldSiteStopped(), Ttl.KEEP);
+    assertThat(outcomes()).isEmpty();
+  }
+
+  @Test
+  void theOperatorsWordNeitherHidesATakeoverNorOverridesACancellation() {
+    begin();
+    Wish cancelled = handOver().withOldSiteStopped();
+    assertThat(cancel()).isEmpty();
+    var second = new StageArchive(new Stage(2), archive.folder());
+    assertThat(second.tryRestore(DATABASE, DATABASE, cancelled, Ttl.KEEP))
+        .contains("was cancelled");
+    second.restore(DATABASE, DATABASE, handOver().withOldSiteStopped(), Ttl.KEEP);
+    assertThat(cancel()).contains(TAKEN);
+  }
+
+  private void failUploads(Stage site, String partOfName, Exception failure) {
+    site.leader()
+        .reachOutsideBy(work ->
+            () -> {
+              List<Path> before = archive.files();
+              Object result = work.call();
+              for (Path file : archive.files()) {
+                if (file.toString().contains(partOfName) && !before.contains(file)) {
+                  Files.delete(file);
+                  throw failure;
+                }
+              }
+              return result;
+            });
   }
 
   /** Gives the upload, which the store has yet to carry out. */

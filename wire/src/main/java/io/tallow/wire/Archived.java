@@ -80,15 +80,25 @@ public final class Archived {
    * @param history null for the cluster's own, or else the archive's only one
    * @param beforeProcedure the id of one whose commit it precedes, or 0
    * @param leastRound the round that the latest checkpoint must be of, at least
+   * @param oldSiteStopped the operator states that the site which handed over has taken no write
+   *     since, and will take none
    */
   @Since(6)
   public record Wish(
-      @Nullable String history, @Nullable Long atMillis, long beforeProcedure, long leastRound) {
+      @Nullable String history,
+      @Nullable Long atMillis,
+      long beforeProcedure,
+      long leastRound,
+      @Since(value = 7, hint = true) boolean oldSiteStopped) {
     public static final Wish LATEST = new Wish(null, null, 0);
     private static final Pattern WITH_ROUND = Pattern.compile("(.+)@(\\d{1,18})");
 
     public Wish(@Nullable String history, @Nullable Long atMillis, long beforeProcedure) {
-      this(history, atMillis, beforeProcedure, 0);
+      this(history, atMillis, beforeProcedure, 0, false);
+    }
+
+    public Wish withOldSiteStopped() {
+      return new Wish(history, atMillis, beforeProcedure, leastRound, true);
     }
 
     public boolean isLatest() {
@@ -109,7 +119,8 @@ public final class Archived {
     public static Wish of(@Nullable String history, @Nullable Long atMillis, long beforeProcedure) {
       Matcher parts = WITH_ROUND.matcher(history == null ? "" : history);
       return parts.matches()
-          ? new Wish(parts.group(1), atMillis, beforeProcedure, Long.parseLong(parts.group(2)))
+          ? new Wish(
+              parts.group(1), atMillis, beforeProcedure, Long.parseLong(parts.group(2)), false)
           : new Wish(history, atMillis, beforeProcedure);
     }
   }

@@ -41,6 +41,7 @@ public sealed interface Operation {
    * locked.
    *
    * @param needsHandOver as in the wish that gave the point
+   * @param oldSiteStopped likewise
    */
   record RestoreAll(
       List<String> databases,
@@ -49,7 +50,8 @@ public sealed interface Operation {
       Restore.@Nullable Ttl ttl,
       @Since(6) Archived.@Nullable Point point,
       @Since(6) boolean attach,
-      @Since(value = 7, hint = true) boolean needsHandOver)
+      @Since(value = 7, hint = true) boolean needsHandOver,
+      @Since(value = 7, hint = true) boolean oldSiteStopped)
       implements Operation {
     public static RestoreAll of(
         Archived.Found found,
@@ -58,7 +60,14 @@ public sealed interface Operation {
         Restore.@Nullable Ttl ttl,
         boolean attach) {
       return new RestoreAll(
-          found.databases(), folder, 0, ttl, found.point(), attach, wish.needsHandOver());
+          found.databases(),
+          folder,
+          0,
+          ttl,
+          found.point(),
+          attach,
+          wish.needsHandOver(),
+          wish.oldSiteStopped());
     }
 
     public RestoreAll(
@@ -68,7 +77,7 @@ public sealed interface Operation {
         Restore.@Nullable Ttl ttl,
         Archived.@Nullable Point point,
         boolean attach) {
-      this(databases, folder, number, ttl, point, attach, false);
+      this(databases, folder, number, ttl, point, attach, false, false);
     }
 
     public RestoreAll(

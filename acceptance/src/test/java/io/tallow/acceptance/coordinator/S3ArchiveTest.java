@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archive in a real MinIO, written by one server and restored by another. */
 class S3ArchiveTest {
@@ -165,9 +164,30 @@ class S3ArchiveTest {
   }
 
   @Test
-  @ExpectedToFail("a passing refusal looks like a bucket that the site may only read")
   void aCopyRecordsItsTakeoverThoughTheBucketRefusesThatOnce() throws Exception {
     takeOverDespiteOneRefusal("restore", "--all", PLACE);
+  }
+
+  @Test
+  void aSiteThatMayOnlyReadTakesOverOnlyOnTheOperatorsWord() throws Exception {
+    try (var minio = new Minio(folder);
+        var link = new Relay(URI.create(minio.endpoint));
+        var first = minio.start("first", minio.endpoint, SECRET);
+        var second = minio.start("second", link.url(), SECRET)) {
+      first.client().execute(null, "CREATE DATABASE north");
+      write(first, 1);
+      tallow(first, "archive", "start", PLACE);
+      Pause.until("a round", LIMIT, () -> isTrue(first, "recoverable_to IS NOT NULL"));
+      tallow(first, "archive", "hand-over");
+
+      link.rewriteRequests(
+          piece -> piece.startsWith("PUT ") ? piece.replace("/data/", "/date/") : piece);
+      assertThatThrownBy(() -> tallow(second, "restore", "--all", PLACE))
+          .hasMessageContainingAll("403", "--old-site-stopped");
+      tallow(second, "restore", "--db=copy", "--from=north", PLACE);
+      tallow(second, "restore", "--all", "--old-site-stopped", PLACE);
+      assertThat(sum(second, "north")).isEqualTo(1);
+    }
   }
 
   private void takeOverDespiteOneRefusal(String... restore) throws Exception {

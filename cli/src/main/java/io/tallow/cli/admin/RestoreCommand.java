@@ -73,6 +73,13 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Serve from an archive at once, and copy its older rows in the background.")
   boolean attach;
 
+  @Option(
+      names = "--old-site-stopped",
+      description =
+          "State that the site which handed over has taken no write since, and will take none."
+              + " The restore then goes on even if the archive cannot confirm or record that.")
+  boolean oldSiteStopped;
+
   @Mixin AdminApi api = new AdminApi();
 
   @Override
@@ -96,6 +103,8 @@ public final class RestoreCommand implements Callable<Integer> {
         history,
         "attach",
         attach ? true : null,
+        "old_site_stopped",
+        oldSiteStopped ? true : null,
         "folder",
         folder,
         "ttl",

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.LoggerFactory;
 
 /**
  * The files in an archive that say how a hand-over ended (S30). Each site writes its own outcome
@@ -82,35 +81,51 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
   }
 
   /**
-   * Fails if the old site may serve again. A restore needs no right to write the folder. But if it
-   * {@code hasWritten} there, it has that right, and waits for a refusal to pass.
+   * Spares a site that may only read the folder a copy that it could not finish. Only {@link #take}
+   * keeps two sites from serving.
    */
-  static CompletableFuture<Done> take(ArchiveFolder folder, String id, boolean hasWritten) {
-    String file = ArchiveFolder.outcomeOf(id);
-    byte[] taken = TAKEN.getBytes(UTF_8);
+  static CompletableFuture<Done> requireWritable(ArchiveFolder folder, String id) {
+    return read(folder, id)
+        .thenCompose(outcome ->
+            outcome.isPresent()
+                ? completedFuture(Done.DONE)
+                : folder.files().writeIfAbsent(ArchiveFolder.probeOf(id), id.getBytes(UTF_8)))
+        .exceptionally(failure -> {
+          throw unrecordable(TallowException.of(failure).code(), failure);
+        });
+  }
+
+  /**
+   * Fails if the old site may serve again. No error shows whether the folder refuses for good, so
+   * only the operator's word lets a site serve without the record.
+   */
+  static CompletableFuture<Done> take(ArchiveFolder folder, String id, boolean oldSiteStopped) {
     return folder
         .requireAnyHistory()
-        .thenCompose(_ ->
-            hasWritten
-                ? folder.files().writeIfAbsent(file, taken)
-                : folder.files().writeIfAbsentAndAllowed(file, taken))
+        .thenCompose(
+            _ -> folder.files().writeIfAbsent(ArchiveFolder.outcomeOf(id), TAKEN.getBytes(UTF_8)))
         .exceptionally(failure -> {
-          // The restore has its rows, and a later try or leader may be able to record that.
-          throw new TallowException(
-              ErrorCode.UNAVAILABLE, String.valueOf(TallowException.of(failure).getMessage()));
+          if (!oldSiteStopped) {
+            // The restore has its rows, and a later try or leader may be able to record that.
+            throw unrecordable(ErrorCode.UNAVAILABLE, failure);
+          }
+          return Done.DONE;
         })
         .thenCompose(_ -> read(folder, id))
         .thenApply(outcome -> {
           if (isCancelled(outcome)) {
             throw cancelled();
-          } else if (outcome.isEmpty()) {
-            LoggerFactory.getLogger(HandOverOutcome.class)
-                .warn(
-                    "The old site cannot learn that this one takes over: it may not write {}",
-                    folder.files().path());
           }
           return Done.DONE;
         });
+  }
+
+  private static TallowException unrecordable(ErrorCode code, Throwable failure) {
+    return new TallowException(
+        code,
+        TallowException.of(failure).getMessage()
+            + "; so the old site cannot learn that this one takes over. Let this site write there,"
+            + " or stop the old one for good and restore with --old-site-stopped");
   }
 
   static TallowException cancelled() {

@@ -122,6 +122,7 @@ public sealed interface Restore extends Task {
    * @param point null unless the folder is an archive
    * @param claim null unless it attaches, and so leaves older objects in the archive for now
    * @param handOver null unless it takes the place of a site that has handed over
+   * @param oldSiteStopped whether it may do so without recording that
    */
   record Job(
       long databaseId,
@@ -133,7 +134,8 @@ public sealed interface Restore extends Task {
       @Nullable Whole whole,
       @Since(6) Archived.@Nullable Point point,
       @Since(6) @Nullable String claim,
-      @Since(value = 7, hint = true) @Nullable String handOver) {
+      @Since(value = 7, hint = true) @Nullable String handOver,
+      @Since(value = 7, hint = true) boolean oldSiteStopped) {
     String progress(int number) {
       return "table " + (number - firstTable + 1) + " of " + (tables - firstTable);
     }
@@ -194,8 +196,17 @@ public sealed interface Restore extends Task {
       implements Restore, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      var search = new RestoreSource.Search(context, folder);
+      var search =
+          new RestoreSource.Search(context, folder, keepsName() && !attach && !oldSiteStopped());
       return search.find(number, wish, found -> begin(context, found));
+    }
+
+    private boolean keepsName() {
+      return source == null || source.equals(database);
+    }
+
+    private boolean oldSiteStopped() {
+      return wish != null && wish.oldSiteStopped();
     }
 
     private Outcome<Task, Change> begin(Context context, RestoreSource found) {
@@ -223,12 +234,13 @@ public sealed interface Restore extends Task {
               null,
               found.point(),
               claimFor(context, attach, folder, found.point()),
-              database.equals(wanted) ? found.handOver() : null);
+              keepsName() ? found.handOver() : null,
+              oldSiteStopped());
       List<Change> changes = new ArrayList<>(List.of(unfinished(context, made.id(), made)));
       changes.addAll(
-          new RestoredAlerts(context, header, attach && database.equals(wanted))
+          new RestoredAlerts(context, header, attach && keepsName())
               .of(List.of(member), made.id(), made.id() + 1));
-      if (database.equals(wanted)) {
+      if (keepsName()) {
         changes.addAll(keys(header, Map.of(database, made.id())));
       }
       return context.next(firstStep(job, ttl), changes);
@@ -238,7 +250,8 @@ public sealed interface Restore extends Task {
   record PlanAll(Operation.RestoreAll request) implements Restore, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return new RestoreSource.Search(context, request.folder())
+      return new RestoreSource.Search(
+              context, request.folder(), !request.attach() && !request.oldSiteStopped())
           .read(request, found -> begin(context, found));
     }
 
@@ -268,7 +281,8 @@ public sealed interface Restore extends Task {
               new Whole(request.number(), count, tokens.size()),
               request.point(),
               claimFor(context, request.attach(), request.folder(), request.point()),
-              found.handOver());
+              found.handOver(),
+              request.oldSiteStopped());
       List<Change> changes = new ArrayList<>();
       Map<String, Long> ids = new HashMap<>();
       for (BackupIndex.Member member : header.databases()) {
@@ -563,7 +577,7 @@ public sealed interface Restore extends Task {
                 job.folder(),
                 index ->
                     HandOverOutcome.take(
-                        new ArchiveFolder(index.folder()), handOver, job.claim() != null),
+                        new ArchiveFolder(index.folder()), handOver, job.oldSiteStopped()),
                 _ -> show(context, List.of()));
       }
       Whole whole = job.whole();

@@ -36,7 +36,8 @@ record RestoreSource(
     }
   }
 
-  record Search(Context context, String folder) {
+  /** {@code mustRecord} is whether a restore that copies will have to record a takeover. */
+  record Search(Context context, String folder, boolean mustRecord) {
     /** Goes on with a backup, or with a checkpoint if the folder is an archive. */
     Outcome<Task, Change> find(
         int number,
@@ -56,7 +57,8 @@ record RestoreSource(
                       .thenCompose(isArchive ->
                           isArchive
                               ? findCheckpoint(index, number, wish)
-                              : findBackup(index, number, wish))),
+                              : findBackup(index, number, wish))
+                      .thenCompose(found -> recordable(index, found))),
           found -> then.apply(aboveFloor(found)));
     }
 
@@ -70,8 +72,17 @@ record RestoreSource(
               index ->
                   point == null
                       ? findBackup(index, request.number(), null)
-                      : new ArchiveCalls(context).source(folder, point, request.needsHandOver()),
+                      : new ArchiveCalls(context)
+                          .source(folder, point, request.needsHandOver())
+                          .thenCompose(found -> recordable(index, found)),
               found -> then.apply(aboveFloor(found)));
+    }
+
+    private CompletableFuture<RestoreSource> recordable(BackupIndex index, RestoreSource found) {
+      return mustRecord && found.handOver != null
+          ? HandOverOutcome.requireWritable(new ArchiveFolder(index.folder()), found.handOver)
+              .thenApply(_ -> found)
+          : CompletableFuture.completedFuture(found);
     }
 
     private static CompletableFuture<RestoreSource> findBackup(
@@ -79,7 +90,8 @@ record RestoreSource(
       if (wish != null) {
         throw index
             .folder()
-            .unusable("it is no archive, so --at, --before and --history do not apply");
+            .unusable(
+                "it is no archive, so --at, --before, --history and --old-site-stopped do not apply");
       }
       return index.readHeader(number).thenApply(header -> new RestoreSource(header, null, null));
     }

@@ -23,6 +23,7 @@ import java.util.regex.Pattern;
  * claims/HISTORY
  * claims/attach-RANDOM
  * claims/hand-over-ID
+ * claims/probe-ID
  * histories/HISTORY/files/HUNDRED/ROUND-RANDOM
  * histories/HISTORY/chains/CHAIN/MARKER
  * histories/HISTORY/floors/ROUND
@@ -153,6 +154,11 @@ public record ArchiveFolder(BackupFolder files) {
   /** It is no claim, and lies where release 0.6.0 passes over it. */
   public static String outcomeOf(String handOver) {
     return CLAIMS + "/hand-over-" + handOver;
+  }
+
+  /** It lies beside the outcome, and only shows that a site could write there. */
+  public static String probeOf(String handOver) {
+    return CLAIMS + "/probe-" + handOver;
   }
 
   public static String filesOf(String history) {

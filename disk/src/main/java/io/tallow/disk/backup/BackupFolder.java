@@ -216,20 +216,6 @@ public record BackupFolder(Loop loop, String path) {
     });
   }
 
-  /** The same, and it does nothing where this node may only read. */
-  public CompletableFuture<Done> writeIfAbsentAndAllowed(String file, byte[] bytes) {
-    return run(store -> {
-      try {
-        store.writeIfAbsent(DATA + "/" + file, withChecksum(bytes));
-      } catch (IOException failure) {
-        if (!store.isForbidden(failure)) {
-          throw failure;
-        }
-      }
-      return Done.DONE;
-    });
-  }
-
   /**
    * Whether the object is there, whole. A sound file with other bytes is an error: an earlier
    * backup may need it, so it cannot be replaced.

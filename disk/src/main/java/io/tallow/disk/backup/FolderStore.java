@@ -7,7 +7,6 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -93,11 +92,6 @@ record FolderStore(Path root, long writer) implements Store {
       deleteFile(partial);
     }
     volume.syncFolder(folderOf(file));
-  }
-
-  @Override
-  public boolean isForbidden(IOException failure) throws IOException {
-    return failure instanceof AccessDeniedException || Files.getFileStore(existing()).isReadOnly();
   }
 
   /** Some shares have no hard links. A move looks first. */

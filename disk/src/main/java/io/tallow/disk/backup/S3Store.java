@@ -43,7 +43,6 @@ record S3Store(String bucket, String prefix) implements Store {
   private static final Pattern ADDRESS =
       Pattern.compile("s3://([a-z0-9][a-z0-9.-]{1,62})((?:/(?!\\.\\.?(?:/|$))[^/]+)*)/*");
   private static final int ATTEMPTS = 6;
-  private static final int FORBIDDEN = 403;
   private static final int NOT_FOUND = 404;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -202,11 +201,6 @@ record S3Store(String bucket, String prefix) implements Store {
     for (S3Object object : objects) {
       deleteFile(object.key().substring(prefix.length()));
     }
-  }
-
-  @Override
-  public boolean isForbidden(IOException failure) {
-    return failure.getCause() instanceof S3Exception refused && refused.statusCode() == FORBIDDEN;
   }
 
   private <T> T call(String file, Function<S3Client, T> request) throws IOException {

@@ -58,11 +58,6 @@ interface Store {
    */
   void writeAgreed(String file, byte[] bytes) throws IOException;
 
-  /** Whether a write has failed for lack of the right. After other failures it may yet land. */
-  default boolean isForbidden(IOException failure) throws IOException {
-    return false;
-  }
-
   void deleteFile(String file) throws IOException;
 
   void deleteFolder(String folder) throws IOException;

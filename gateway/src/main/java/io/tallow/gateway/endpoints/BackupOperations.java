@@ -40,7 +40,17 @@ record BackupOperations(Router router) {
   }
 
   CompletableFuture<Operation> restore(HttpCall call) {
-    refuseEmpty(call, "db", "from", "number", "at", "before", "history", "ttl", "attach");
+    refuseEmpty(
+        call,
+        "db",
+        "from",
+        "number",
+        "at",
+        "before",
+        "history",
+        "ttl",
+        "attach",
+        "old_site_stopped");
     String database = databaseOrAll(call);
     String folder = call.required("folder");
     int number = count(call, "number");
@@ -49,7 +59,8 @@ record BackupOperations(Router router) {
     boolean attach = flag(call, "attach");
 
     if (wish != null && number != 0) {
-      throw invalid("number is for backups, and at, before and history are for an archive");
+      throw invalid(
+          "number is for backups, and at, before, history and old_site_stopped are for an archive");
     }
     if (database != null) {
       var restore =
@@ -133,13 +144,16 @@ record BackupOperations(Router router) {
       throw invalid(
           at != null ? "give either at or before" : "before must be the id of a procedure");
     }
-    if (history == null && at == null && before == 0) {
+    boolean oldSiteStopped = flag(call, "old_site_stopped");
+    if (history == null && at == null && before == 0 && !oldSiteStopped) {
       return null;
     }
-    return Archived.Wish.of(
-        history,
-        at == null ? null : TimeUnit.NANOSECONDS.toMillis(Timestamps.parse(at, ZoneOffset.UTC)),
-        before);
+    var wish =
+        Archived.Wish.of(
+            history,
+            at == null ? null : TimeUnit.NANOSECONDS.toMillis(Timestamps.parse(at, ZoneOffset.UTC)),
+            before);
+    return oldSiteStopped ? wish.withOldSiteStopped() : wish;
   }
 
   private CompletableFuture<Operation> onArchives(Operation operation) {

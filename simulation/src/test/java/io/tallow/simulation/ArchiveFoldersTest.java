@@ -8,11 +8,14 @@ import io.tallow.wire.Archived;
 import io.tallow.wire.Archived.Wish;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;
+import io.tallow.wire.Role;
 import io.tallow.wire.Token;
+import io.tallow.wire.simulated.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +42,39 @@ final class ArchiveFoldersTest extends SqlStage {
     }
     stage.run(new Operation.StartArchive(root.toString(), 60_000));
     assertThat(archive.report().keepMillis()).isEqualTo(60_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/files/", "/chains/"})
+  void anArchivistWhoseUploadsHangIsReplaced(String partOfName) {
+    run(tableWithTtl("none"), days(1, 10));
+    var archive = StageArchive.start(stage, root);
+    List<Machine> stuck = new ArrayList<>();
+    for (Machine node : stage.cluster.machines(Role.COORDINATOR)) {
+      node.reachOutsideBy(work ->
+          () -> {
+            List<Path> before = archive.files();
+            Object result = work.call();
+            for (Path file : archive.files()) {
+              if (file.toString().contains(partOfName)
+                  && !before.contains(file)
+                  && (stuck.isEmpty() || stuck.contains(node))) {
+                stuck.add(node);
+                Files.delete(file);
+                throw new Machine.Hang();
+              }
+            }
+            return result;
+          });
+    }
+    run(days(11, 20));
+    var moment = archive.moment();
+    stage.world.runFor(Duration.ofSeconds(90));
+
+    assertThat(stuck).isNotEmpty();
+    assertThat(archive.report().lagMillis()).isLessThan(20_000);
+    archive.restore("copy", DATABASE, moment, Ttl.NONE);
+    assertThat(count("copy.t")).isEqualTo(20);
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A second site serves from the archive while it fetches (S29). */
 final class AttachTest extends SqlStage {
@@ -309,6 +310,28 @@ final class AttachTest extends SqlStage {
     release.complete(null);
     there.awaitFetches();
     assertThat(readersClaims()).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail("the expired rows must be purged first, and no compaction reads a remote object")
+  void aWriteIntoARaisedTtlNeedsNoFetch() {
+    attach();
+    assertThat(writeIntoARaisedTtl().error()).isEmpty();
+  }
+
+  @Test
+  void aWriteIntoARaisedTtlIsStoredOnceItsRegionIsFetched() {
+    attach();
+    var _ = writeIntoARaisedTtl();
+    release.complete(null);
+    there.awaitFetches();
+    second.run(days(50, 50));
+    assertThat(sumThere()).isEqualTo(55 + 50);
+  }
+
+  private TextClient.Answer writeIntoARaisedTtl() {
+    second.run("ALTER TABLE t SET (ttl = '30 days')", RESTORE);
+    return second.stage.await(second.client.sql(DATABASE, days(50, 50)));
   }
 
   private void attach() {

@@ -56,6 +56,7 @@ public final class Archivist {
   private ArchiveState.@Nullable Head seenHead;
   private long headSeenAt;
   private final Silence silence = new Silence();
+  private final UploadPatience uploads;
   private final Map<ArchivistRequest.FindPoint, CompletableFuture<Archived.Point>> searches =
       new HashMap<>();
   private boolean mayLeaveGap;
@@ -72,6 +73,7 @@ public final class Archivist {
     this.clusterId = clusterId;
     recent = new RecentEntries(environment.loop());
     reader = new ArchiveReader(environment.loop());
+    uploads = new UploadPatience(environment.loop());
   }
 
   String clusterId() {
@@ -121,6 +123,10 @@ public final class Archivist {
 
   Silence silence() {
     return silence;
+  }
+
+  UploadPatience uploads() {
+    return uploads;
   }
 
   /** Whether a hand-over waits for its last round. */

@@ -151,7 +151,20 @@ final class Rounds {
         inspector.checkedStamp());
   }
 
-  /** Uploads that hang fail only after many minutes, or never. */
+  /** Uploads that hang fail only after many minutes, or never, though a listing may answer. */
+  private <T> CompletableFuture<T> watched(CompletableFuture<T> uploads) {
+    return archivist
+        .uploads()
+        .watch(
+            uploads,
+            () -> {
+              error = history.files().unusable("uploads to it do not end").getMessage();
+              isSilenced = true;
+              return archivist.runs(this);
+            });
+  }
+
+  /** The storage nodes' copies may take hours, so a long step is only reported. */
   private @Nullable String stall() {
     Duration waited = Duration.ofNanos(loop.nanoTime() - progressAt);
     return pause == null && waited.compareTo(LONGEST_STEP) > 0
@@ -190,7 +203,7 @@ final class Rounds {
     // The reply to its own commit can come before the entry.
     Head last = nextRound() > archive.nextRound() ? head : archive.head();
     completedFuture(new FolderCheck(history, archive, last))
-        .thenCompose(FolderCheck::run)
+        .thenCompose(check -> watched(check.run()))
         .thenCompose(found -> {
           otherClaims = found.otherClaims();
           return goOnFrom(last, found.verdict());
@@ -340,8 +353,7 @@ final class Rounds {
             : Inspector.describe(losses.getFirst()));
     var damage =
         new History.Damage(losses.isEmpty() ? first : Math.min(first, firstDamaged), nextRound());
-    return history
-        .noteDamage(damage)
+    return watched(history.noteDamage(damage))
         .thenCompose(_ -> beginGapBefore(damage.first()))
         .thenApply(_ -> losses);
   }
@@ -411,7 +423,7 @@ final class Rounds {
                     .copyObjects()
                     .thenCompose(_ -> {
                       attempt.isStoring = true;
-                      return store(held, checkpoint, firstStamp, entries);
+                      return watched(store(held, checkpoint, firstStamp, entries));
                     })
                     .thenCompose(
                         next -> commit(next, held.neededBy(checkpoint), highestStamp, attempt));
@@ -524,10 +536,13 @@ final class Rounds {
           holdings.load(needed);
           holdingsNeedHead = true;
           inspector.noteMended(attempt.mends);
-          return history.publish(next);
+          return watched(history.publish(next));
         })
         .thenRun(() -> {
           published = next;
+          if (Chain.of(next).first() == next.round()) {
+            archivist.uploads().noteLargest(Duration.ofNanos(loop.nanoTime() - progressAt));
+          }
           pruning.afterRound(next, otherClaims.isEmpty());
           if (Feature.READ_BACK.isOn(archivist.state().version())) {
             inspector
@@ -567,12 +582,12 @@ final class Rounds {
 
   /** A round after a gap may take hours, so the next archivist must find what it has copied. */
   CompletableFuture<Done> noteDraft(long round, ArchiveRequest.Copies copies) {
-    return history.writeDraft(round, drafts++, copies);
+    return watched(history.writeDraft(round, drafts++, copies));
   }
 
   /** It comes before anything else names those listings, so pruning finds what they borrow. */
   CompletableFuture<Done> noteLoan(long round, ArchiveRequest.Copies copies) {
-    return history.writeLoan(round, copies);
+    return watched(history.writeLoan(round, copies));
   }
 
   private ArchiveRequest.Destination destination() {

@@ -171,6 +171,11 @@ public final class Machine {
     outside = mounts;
   }
 
+  /** Thrown by the mounts, it makes that one piece of work hang for ever. */
+  public static final class Hang extends Exception {
+    private static final long serialVersionUID = 1;
+  }
+
   /** Such work hangs until then, also if it has already begun. */
   public void holdOutsideUntil(CompletableFuture<?> release) {
     outsideAnswers = release;

@@ -250,6 +250,10 @@ final class SimulatedProcess implements Loop, Network {
     return machine
         .outsideAnswers
         .thenCompose(_ -> offload(() -> (T) machine.outside.apply(work).call()))
+        .exceptionallyCompose(failure ->
+            failure.getCause() instanceof Machine.Hang
+                ? new CompletableFuture<>()
+                : CompletableFuture.failedFuture(failure))
         .thenCompose(result -> machine.outsideAnswers.thenApply(_ -> result));
   }
 

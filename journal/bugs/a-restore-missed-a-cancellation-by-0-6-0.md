@@ -4,9 +4,7 @@
 
 **Cause.** Release 0.6.0 neither writes nor reads a hand-over's outcome, and the restore took the missing file for consent.
 
-**Fix.** A restore refuses the name of a hand-over at cluster version 6. Its error tells the operator to check the old site, stop it, and leave out the round.
-
-**Cost.** A hand-over from 0.6.0 that nobody cancelled is refused too. No rule can do better: until the old site's next round, the archive has the same bytes in both cases. Waiting for that round proves nothing either, since the old site may be down, or cancel just after it.
+**Fix.** At first a restore refused the name of every hand-over at cluster version 6. That [went too far](a-hand-over-from-0-6-0-was-refused.md), and it now waits for the old site's next rounds.
 
 **The same mistake elsewhere.** The tester suspected two more cases, and both showed:
 
@@ -14,4 +12,4 @@
 - One 403 for the takeover's upload counted as a read-only bucket, so the old site could still cancel. An attach has written its claim there, so it now waits for the refusal to pass.
   A restore that copies was [mended later](a-refusal-was-taken-for-a-read-only-archive.md).
 
-**Test.** `HandOverTest.aHandOverAtVersion6IsNotTakenOnItsName` and `aCancelledHandOversNameDoesNotStandForALaterOne`, `EarlierArchiveTest`, and `S3ArchiveTest.anAttachRecordsItsTakeoverThoughTheBucketRefusesThatOnce`.
+**Test.** `HandOverTest.aCancellationThatWasNotRecordedShowsInLaterRounds` and `aCancelledHandOversNameDoesNotStandForALaterOne`, `EarlierArchiveTest`, and `S3ArchiveTest.anAttachRecordsItsTakeoverThoughTheBucketRefusesThatOnce`.

@@ -235,16 +235,57 @@ final class HandOverTest extends SqlStage {
     second.restore(DATABASE, DATABASE, handOver(), Ttl.KEEP);
   }
 
-  /** A leader of 0.6.0 may cancel it, and leaves no trace in the archive until its next round. */
   @Test
-  void aHandOverAtVersion6IsNotTakenOnItsName() {
+  void aHandOverAtVersion6IsTakenOnceLaterRoundsStillShowIt() {
+    Wish named = handOverAtVersion6();
+    Stage there = new Stage(2);
+    assertThat(restoreWhileTheOldSiteRuns(there, named)).isNull();
+    var clients = new TextClient(there.world, there.cluster);
+    assertThat(clients.decide(DATABASE, "SELECT n FROM t").rows().rows()).hasSize(10);
+  }
+
+  /** A leader of 0.6.0 leaves no trace of a cancellation in the archive until its next round. */
+  @Test
+  void aCancellationThatWasNotRecordedShowsInLaterRounds() throws IOException {
+    Wish named = handOverAtVersion6();
+    assertThat(archive.stage().run(new Operation.CancelHandOver(number())).failure()).isNull();
+    for (Path outcome : outcomes()) {
+      Files.delete(outcome);
+    }
+    assertThat(restoreWhileTheOldSiteRuns(new Stage(2), named))
+        .asString()
+        .contains("was cancelled");
+  }
+
+  @Test
+  void aHandOverAtVersion6WhoseSiteIsSilentNeedsTheOperatorsWord() {
+    Wish named = handOverAtVersion6();
+    var second = new StageArchive(new Stage(2), archive.folder());
+    Stage there = second.stage();
+    var restore =
+        new Operation.Restore(DATABASE, "" + archive.folder(), Ttl.KEEP, 0, null, named, true);
+    long id = there.await(there.start(restore)).id();
+    there.world.runUntil(() -> there.ledger().result(id) != null, Duration.ofMinutes(1));
+    assertThat(there.ledger().result(id).failure()).asString().contains("--old-site-stopped");
+    second.restore(DATABASE, DATABASE, named.withOldSiteStopped(), Ttl.KEEP);
+  }
+
+  private Wish handOverAtVersion6() {
     var old = new SqlStage(Stage.heldAtVersion(6)) {};
     old.run(tableWithTtl("none"), days(1, 10));
     archive = StageArchive.start(old.stage, root.resolve("archive"));
-    var second = new StageArchive(new Stage(2), archive.folder());
-    assertThat(second.tryRestore(DATABASE, DATABASE, handOver(), Ttl.KEEP))
-        .contains("stop the old site");
-    second.restore(DATABASE, DATABASE, archive.latest(), Ttl.KEEP);
+    return handOver();
+  }
+
+  private Failure restoreWhileTheOldSiteRuns(Stage there, Wish wish) {
+    var restore =
+        new Operation.Restore(DATABASE, "" + archive.folder(), Ttl.KEEP, 0, null, wish, true);
+    long id = there.await(there.start(restore)).id();
+    for (int second = 0; second < 90 && there.ledger().result(id) == null; second++) {
+      there.world.runFor(Duration.ofSeconds(1));
+      archive.stage().world.runFor(Duration.ofSeconds(1));
+    }
+    return there.ledger().result(id).failure();
   }
 
   @Test
@@ -571,6 +612,55 @@ final class HandOverTest extends SqlStage {
       assertThat(keyed(new TextClient(there.world, there.cluster), add).status()).isEqualTo(409);
       site = StageArchive.start(there, archive.folder());
     }
+  }
+
+  @Test
+  void keysOutliveTheirDatabaseThroughTwoHandOvers() {
+    begin();
+    List<String> statements =
+        List.of(
+            "CREATE DATABASE south WITH (auto_create = true)",
+            "CREATE TABLE orders (id BIGSERIAL PRIMARY KEY, item TEXT)",
+            "ALTER TABLE orders ADD price BIGINT",
+            "INSERT INTO orders (item) VALUES ('gearbox')",
+            "TRUNCATE orders",
+            "DROP DATABASE south");
+    run("DROP DATABASE south");
+    statements.forEach(each -> assertThat(keyed(client, each).error()).isEmpty());
+
+    TextClient clients = client;
+    for (int next = 2; next <= 3; next++) {
+      Wish named = handOver();
+      Stage there = new Stage(next);
+      clients = new TextClient(there.world, there.cluster);
+      clients.decide("north", "DROP DATABASE north");
+      there.stopLoad();
+      String folder = "" + archive.folder();
+      var found = there.await(there.ask(new AdminRequest.FindCheckpoint(folder, named)));
+      assertThat(there.run(Operation.RestoreAll.of(found, named, folder, Ttl.KEEP, true)).failure())
+          .isNull();
+      assertThat(keyed(clients, statements.getFirst()).status()).isEqualTo(409);
+      archive = StageArchive.start(there, archive.folder());
+    }
+
+    assertThat(keyed(clients, "CREATE DATABASE south").error()).isEmpty();
+    assertThat(keyed(clients, statements.get(1)).error()).as("in a new database").isEmpty();
+    for (String each : statements.subList(2, statements.size())) {
+      assertThat(keyed(clients, each).status()).as(each).isEqualTo(409);
+    }
+  }
+
+  @Test
+  void aKeyedCreationDoesNotBringBackADatabaseThatTheNextSiteHasDropped() {
+    run("DROP DATABASE south");
+    String create = "CREATE DATABASE south WITH (auto_create = true)";
+    assertThat(keyed(client, create).error()).isEmpty();
+    begin();
+    Stage there = new Stage(2);
+    new StageArchive(there, archive.folder()).attach(DATABASE, DATABASE, handOver(), Ttl.KEEP);
+    var clients = new TextClient(there.world, there.cluster);
+    assertThat(keyed(clients, "DROP DATABASE south").error()).isEmpty();
+    assertThat(keyed(clients, create).status()).isEqualTo(409);
   }
 
   private static TextClient.Answer keyed(TextClient through, String statement) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.bench.load.SingleServer;
 import io.tallow.client.Pause;
+import io.tallow.client.Reply;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,20 +59,17 @@ class EarlierArchiveTest {
       Pause.sleep(Duration.ofSeconds(2));
       client.execute("north", "DELETE FROM t WHERE n < 4");
       delete = client.execute(null, "SELECT max(procedure_id) FROM system.changes").integer(0, 0);
-      history =
-          order(client, "archive/hand-over?cancel=false")
-              .replaceAll("(?s).*\\(history (\\S+)\\).*", "$1");
+      history = handOver(client);
     }
 
     try (var second =
         SingleServer.start(
             Files.createDirectory(folder.resolve("second")), List.of(), "-Xmx400m")) {
       TallowClient client = second.client();
-      String attach = "restore?all=true&attach=true&%s&history=".formatted(archive);
-      assertThat(client.post("/admin/" + attach + history, new byte[0]).text())
-          .as("0.6.0 records no cancellation")
-          .contains("stop the old site");
-      order(client, attach + history.replaceAll("@.*", ""));
+      order(
+          client,
+          "restore?all=true&attach=true&old_site_stopped=true&history=%s&%s"
+              .formatted(history, archive));
       assertThat(
               client
                   .execute("north", "SELECT details FROM assets WHERE name = 'edition'")
@@ -100,21 +98,55 @@ class EarlierArchiveTest {
     }
   }
 
+  @Test
+  void aSiteThatStillRunsIsTakenOverByItsHandOversNameUnlessItHasCancelled() throws Exception {
+    String archive = "folder=" + folder.resolve("archive");
+    try (var first =
+            SingleServer.start(
+                Files.createDirectory(folder.resolve("first")), EARLIER, "-Xmx400m");
+        var second =
+            SingleServer.start(
+                Files.createDirectory(folder.resolve("second")), List.of(), "-Xmx400m")) {
+      TallowClient old = first.client();
+      old.execute(null, "CREATE DATABASE north");
+      old.store("north", "t n=1i 1");
+      order(old, "archive/start?" + archive);
+      awaitRound(old);
+      String attach = "restore?all=true&attach=true&%s&history=".formatted(archive);
+
+      String cancelled = handOver(old);
+      order(old, "archive/hand-over?cancel=true");
+      old.store("north", "t n=2i 2");
+      assertThat(outcomeOf(second.client(), attach + cancelled)).contains("was cancelled");
+
+      order(second.client(), attach + handOver(old));
+      assertThat(sum(second.client(), "north")).isEqualTo(3);
+    }
+  }
+
+  private static String handOver(TallowClient client) throws IOException {
+    return order(client, "archive/hand-over?cancel=false")
+        .replaceAll("(?s).*\\(history (\\S+)\\).*", "$1");
+  }
+
   private static String order(TallowClient client, String request) throws IOException {
-    String id =
-        client
-            .post("/admin/" + request + "&wait=0", new byte[0])
-            .orThrow()
-            .text()
-            .replaceAll("(?s)^\\{\\s*\"id\":\\s*(\\d+).*", "$1");
+    String outcome = outcomeOf(client, request);
+    assertThat(outcome).contains("\"succeeded\"");
+    return outcome;
+  }
+
+  private static String outcomeOf(TallowClient client, String request) throws IOException {
+    Reply reply = client.post("/admin/" + request + "&wait=0", new byte[0]);
+    if (reply.status() >= 400) {
+      return reply.text();
+    }
+    String id = reply.text().replaceAll("(?s)^\\{\\s*\"id\":\\s*(\\d+).*", "$1");
     String show = "/admin/procedures/show?wait=1&id=" + id;
     Pause.until(
         request,
         Duration.ofMinutes(3),
         () -> !client.get(show).text().matches("(?s).*\"finished_at_millis\":\\s*0\\b.*"));
-    String outcome = client.get(show).text();
-    assertThat(outcome).contains("\"succeeded\"");
-    return outcome;
+    return client.get(show).text();
   }
 
   private static void awaitRound(TallowClient client) throws IOException {

@@ -84,11 +84,18 @@ record ProcedureKey(Workspace workspace, String database, long databaseId, Strin
     }
   }
 
-  /** For a change that only adds. It spends no key, but its result may lie at another site. */
-  void requireNotRestored() {
+  /**
+   * For a change that only adds. It spends no key, but its result may lie at another site.
+   *
+   * @param runsInNewDatabase whether a try in an earlier database of this name does not count
+   */
+  void requireNotRestored(boolean runsInNewDatabase) {
+    SpentKeys keys = workspace.state().spentKeys();
     Database present = workspace.state().catalog().findDatabase(database);
-    if (present != null) {
-      workspace.state().spentKeys().requireNotInherited(database, present.id(), ofSchemaChange());
+    if (!runsInNewDatabase) {
+      keys.requireNotInherited(database, Token.ALL_DATABASES, ofSchemaChange());
+    } else if (present != null) {
+      keys.requireNotInherited(database, present.id(), ofSchemaChange());
     }
   }
 

@@ -79,13 +79,17 @@ final class SchemaRequests {
     if (!isWithinDatabase(change) || !key.isInherited(known)) {
       return false;
     }
-    if (!key.outlivesDrops() || onlyCreates(change)) {
+    if (runsInNewDatabase(change, key)) {
       return true;
     }
     if (change instanceof SchemaChange.Block) {
       throw Tenancies.repeatAfterDrop();
     }
     return false;
+  }
+
+  private static boolean runsInNewDatabase(SchemaChange change, ProcedureKey key) {
+    return isWithinDatabase(change) && (!key.outlivesDrops() || onlyCreates(change));
   }
 
   private void noteTry(long id, SchemaChange.Block.Sender sender, boolean isFirst) {
@@ -107,7 +111,7 @@ final class SchemaRequests {
     }
     List<Lock> locks = SchemaChanges.submission(change, workspace.state()).locks();
     if (change.onlyAdds()) {
-      key.requireNotRestored();
+      key.requireNotRestored(runsInNewDatabase(change, key));
     } else {
       key.requireUnspent();
       tickets.requireInTurn(ticket, locks);

@@ -11,18 +11,25 @@ import io.tallow.wire.ArchiveState;
 import io.tallow.wire.Archived;
 import io.tallow.wire.ArchivistRequest;
 import io.tallow.wire.Codec;
+import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Has a follower read an archive's catalog, which may be as large as the leader's own. */
 public record ArchiveCalls(Context context) {
   /** The step then asks again, and joins the read that it has begun. */
   private static final Duration LIMIT = Duration.ofSeconds(20);
+
+  /** Time for four rounds of another site. */
+  private static final int MOST_LOOKS = 45;
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
 
   /** The followers that are up, in a steady order, and then the leader itself. */
   public List<NodeIdentity> helpers() {
@@ -86,12 +93,43 @@ public record ArchiveCalls(Context context) {
                 if (needsHandOver && open != first) {
                   throw HandOverOutcome.cancelled();
                 }
-                if (needsHandOver && !header.recordsCancellations()) {
-                  throw HandOverOutcome.unrecorded();
-                }
                 return new RestoreSource(header, point, outcome.idOf(open));
               });
         });
+  }
+
+  /**
+   * A leader at cluster version 6 may cancel a hand-over without a file. Only a round whose
+   * checkpoint is later than the request shows that it has not, and the restore then takes that
+   * round. The next round may have been under way already, so it takes the one after.
+   */
+  CompletableFuture<RestoreSource> confirmHandOver(String folder, RestoreSource found) {
+    return found.header().recordsCancellations()
+        ? completedFuture(found)
+        : awaitLaterRound(folder, requireNonNull(found.point()), MOST_LOOKS);
+  }
+
+  private CompletableFuture<RestoreSource> awaitLaterRound(
+      String folder, Archived.Point first, int looksLeft) {
+    if (looksLeft == 0) {
+      throw HandOverOutcome.unconfirmed();
+    }
+    Supplier<CompletableFuture<RestoreSource>> lookAgain =
+        () -> {
+          var pause = new CompletableFuture<Done>();
+          context.environment().loop().schedule(BETWEEN_LOOKS, () -> pause.complete(Done.DONE));
+          return pause.thenCompose(_ -> awaitLaterRound(folder, first, looksLeft - 1));
+        };
+    return find(folder, new Archived.Wish(first.history(), null, 0))
+        .thenCompose(latest ->
+            latest.round() < first.round() + 2
+                ? lookAgain.get()
+                : source(folder, latest, true)
+                    .thenCompose(found ->
+                        requireNonNull(found.header().handOver()).phase()
+                                == ArchiveState.Phase.COMPLETE
+                            ? completedFuture(found)
+                            : lookAgain.get()));
   }
 
   CompletableFuture<Archived.Point> find(String folder, Archived.Wish wish) {

@@ -135,12 +135,12 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
             + " copy by naming the history without its round");
   }
 
-  static TallowException unrecorded() {
+  static TallowException unconfirmed() {
     return new TallowException(
         ErrorCode.INVALID_VALUE,
-        "the folder has that round, but cannot show whether the hand-over was cancelled, since it was"
-            + " made at cluster version 6; check that system.archive there still shows it as complete,"
-            + " stop the old site, and name the history without its round");
+        "that hand-over was made at cluster version 6, and no later round shows whether it was"
+            + " cancelled. Let the old site run. If it is stopped, and has taken no write since the"
+            + " hand-over, add --old-site-stopped");
   }
 
   private static boolean isCancelled(Optional<String> outcome) {

@@ -37,6 +37,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -241,7 +242,7 @@ public sealed interface Restore extends Task {
           new RestoredAlerts(context, header, attach && keepsName())
               .of(List.of(member), made.id(), made.id() + 1));
       if (keepsName()) {
-        changes.addAll(keys(header, Map.of(database, made.id())));
+        changes.addAll(keys(header, Map.of(database, made.id()), database::equals));
       }
       return context.next(firstStep(job, ttl), changes);
     }
@@ -279,8 +280,8 @@ public sealed interface Restore extends Task {
               request.ttl() == Ttl.NONE,
               0,
               new Whole(request.number(), count, tokens.size()),
-              request.point(),
-              claimFor(context, request.attach(), request.folder(), request.point()),
+              found.point(),
+              claimFor(context, request.attach(), request.folder(), found.point()),
               found.handOver(),
               request.oldSiteStopped());
       List<Change> changes = new ArrayList<>();
@@ -296,7 +297,7 @@ public sealed interface Restore extends Task {
       changes.addAll(
           new RestoredAlerts(context, header, request.attach())
               .of(header.databases(), firstId, firstId + changes.size()));
-      changes.addAll(keys(header, ids));
+      changes.addAll(keys(header, ids, _ -> true));
       return context.next(firstStep(job, request.ttl()), changes);
     }
   }
@@ -310,9 +311,10 @@ public sealed interface Restore extends Task {
             Feature.RESTORE_MARKS.isOn(context.state().version())));
   }
 
-  private static List<Change> keys(BackupIndex.Header header, Map<String, Long> databases) {
+  private static List<Change> keys(
+      BackupIndex.Header header, Map<String, Long> databases, Predicate<String> wanted) {
     RestoredKeys keys = header.keys();
-    return keys == null ? List.of() : keys.into(databases);
+    return keys == null ? List.of() : keys.into(databases, wanted);
   }
 
   private static @Nullable String claimFor(

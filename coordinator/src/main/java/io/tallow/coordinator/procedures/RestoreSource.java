@@ -74,6 +74,8 @@ record RestoreSource(
                       ? findBackup(index, request.number(), null)
                       : new ArchiveCalls(context)
                           .source(folder, point, request.needsHandOver())
+                          .thenCompose(found ->
+                              confirmed(found, request.needsHandOver(), request.oldSiteStopped()))
                           .thenCompose(found -> recordable(index, found)),
               found -> then.apply(aboveFloor(found)));
     }
@@ -101,8 +103,17 @@ record RestoreSource(
       if (number != 0) {
         throw index.folder().unusable("it is an archive, so use --at in place of --number");
       }
+      Archived.Wish wanted = requireNonNullElse(wish, Archived.Wish.LATEST);
       return new ArchiveCalls(context)
-          .source(folder, requireNonNullElse(wish, Archived.Wish.LATEST));
+          .source(folder, wanted)
+          .thenCompose(found -> confirmed(found, wanted.needsHandOver(), wanted.oldSiteStopped()));
+    }
+
+    private CompletableFuture<RestoreSource> confirmed(
+        RestoreSource found, boolean needsHandOver, boolean oldSiteStopped) {
+      return needsHandOver && !oldSiteStopped
+          ? new ArchiveCalls(context).confirmHandOver(folder, found)
+          : CompletableFuture.completedFuture(found);
     }
 
     /** One who has just made a mistake should not have to try twice. */

@@ -2,6 +2,7 @@ package io.tallow.coordinator.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
 
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -59,6 +61,11 @@ public final class SpentKeys {
           database,
           ANY_CLIENT,
           texts.stream().map(text -> Key.of(database, ANY_CLIENT, text).hash()).toList());
+    }
+
+    /** No database has this id, so they count only for clients of all databases. */
+    public List<Key> withoutHeir() {
+      return inheritedBy(ANY_CLIENT);
     }
 
     public List<Key> inheritedBy(long heirId) {
@@ -138,6 +145,24 @@ public final class SpentKeys {
     Set<Long> own = byDatabase.get(database.name());
     if (own != null) {
       all.add(new Scoped(database.name(), database.id(), List.copyOf(own)));
+    }
+    return all;
+  }
+
+  /** All that {@link #of} gives for none of these, since their database has been dropped. */
+  public List<Scoped> outside(List<Database> databases) {
+    Map<String, Long> ids = databases.stream().collect(toMap(Database::name, Database::id));
+    List<Scoped> all = new ArrayList<>();
+    for (String name :
+        byDatabase.keySet().stream().map(each -> each.split(APART, -1)[0]).distinct().toList()) {
+      Long present = ids.get(name);
+      inherited(name).stream()
+          .filter(keys -> present == null || keys.heirId != present)
+          .forEach(keys -> all.add(new Scoped(name, ANY_CLIENT, List.copyOf(keys.hashes))));
+      Set<Long> own = byDatabase.get(name);
+      if (present == null && own != null) {
+        all.add(new Scoped(name, ANY_CLIENT, List.copyOf(own)));
+      }
     }
     return all;
   }

@@ -22,6 +22,16 @@ public final class StatementKeys {
     public Key orphaned() {
       return new Key(NO_DATABASE, database + '\0' + text);
     }
+
+    public boolean isOrphaned() {
+      return database.equals(NO_DATABASE);
+    }
+
+    /** The name of its database, also if that has been dropped. */
+    public String usedIn() {
+      int end = text.indexOf('\0');
+      return isOrphaned() && end >= 0 ? text.substring(0, end) : database;
+    }
   }
 
   public record Noted(Key key, StatementTry attempt, long generation) {}

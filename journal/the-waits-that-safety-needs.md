@@ -59,8 +59,18 @@ A write is on one disk of its log, the others are full, and no coordinator runs.
 A query that shows it would be wrong if that one disk were lost. Only a record that outlives both the owner and that disk can decide, and neither the other disks nor the coordinators can take one.
 `WithdrawnWritesTest.noQueryMissesAWriteThatCannotBeWithdrawn` shows the first half.
 
-## A long log and a full disk: not needed, and still open
+## A full disk that cannot take a log's last entries
 
-On three hosts, a log lies on two disks because the third is full, and one of the two dies. Writes must wait, since they need two disks. Queries and `DROP` need not: only the unacknowledged end must be copied to the full disk.
-That takes a writer that tells its replicas where the acknowledged entries end, and a seal that splits the segment there. It changes S12 and the disks' protocol, and was not built.
-`FullDisksTest.aLogThatFitsNoReserveIsSealedToo` is expected to fail.
+On three hosts, a log lies on X and H because Y is full, and H dies. Y now takes [only the entries that may lack a quorum](bugs/a-long-log-did-not-fit-a-full-disk.md). The wait remains if even those do not fit, or if Y's writes fail.
+
+| History | X holds | If the seal keeps entry n | If it leaves n out |
+|---|---|---|---|
+| Only X got n | Up to n | Queries return n, X is rolled back, and H returns. A row that was read is gone. | Right |
+| X and H acknowledged n | Up to n | Right | An acknowledged row is lost |
+
+So entry n needs a second disk before the region serves.
+
+## On the real processes
+
+`blackout_without_one_host_serves_nothing` is the case of two restarted coordinators, and behind it that of a silent replica beside a restarted one. `damaged_unacknowledged_entry_blocks_failover` is that of the damaged last entry.
+Both scripts were run again on three hosts, and both still wait, as these proofs require. While there is a leader, the old owner's `doubt` in `system.nodes` says what its failover waits for.

@@ -16,8 +16,8 @@ which is where every full disk ends up. Its floor is now 16 MB. The test's secon
 **A third find**, by a model-run outside test of the operator's tools. The copy of a 32 MB log left 20 MB, less than a manifest needed, so a shorter TTL freed nothing.
 Small objects may now go down to 8 MB once such a copy has left under 48 MB, until the disk has that much again or its node restarts. `ReserveTest` failed before that, and so did the tester's script, which now passes.
 
-**Open.** A log that is larger than what is left of the reserve, about 40 MB, still waits for room, and so do changes to its regions' tables. The error now names the full disk.
-`FullDisksTest.aLogThatFitsNoReserveIsSealedToo` is expected to fail. These were considered, and not tried:
+**Left then,** and [fixed since](a-long-log-did-not-fit-a-full-disk.md). A log that was larger than what is left of the reserve, about 40 MB, still waited for room, and so did changes to its regions' tables. The error now names the full disk.
+These were considered, and not tried:
 
 | Option | Why not |
 |---|---|

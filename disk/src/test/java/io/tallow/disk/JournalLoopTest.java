@@ -105,7 +105,7 @@ class JournalLoopTest {
 
   private CompletableFuture<AppendStatus> append(long lease, long entry) {
     byte[] bytes = EntryFormat.encode(lease, entry, List.of(new LogRecord(1, 1, new byte[100])));
-    return call(new AppendEntries(lease, BOOT, 0, entry, List.of(bytes), false, false));
+    return call(new AppendEntries(lease, BOOT, 0, entry, List.of(bytes), false, false, 0));
   }
 
   private <R> CompletableFuture<R> call(Request<R> request) {

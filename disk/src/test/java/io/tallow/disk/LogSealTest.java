@@ -169,6 +169,27 @@ class LogSealTest {
   }
 
   @Test
+  void aFullDiskTakesOnlyTheEndThatMayLackAQuorum() {
+    cluster.disk(2).volume().setFreeBytes(60 << 10);
+    cluster.run(3000);
+    String large = "x".repeat(40 << 10);
+    cluster.write(writer, large, large, large, "acknowledged");
+    cluster.run(3000);
+    cluster.disk(0).losePower();
+    append(writer, "on one disk");
+    cluster.run(50);
+    cluster.writerMachine.losePower();
+
+    List<String> served = cluster.sealAndReplay();
+    assertThat(served).containsExactly(large, large, large, "acknowledged", "on one disk");
+
+    // The only whole copy is lost, and no row that a query has seen goes with it.
+    cluster.disk(1).losePower();
+    cluster.restart(0);
+    assertThat(cluster.replay()).isEqualTo(served);
+  }
+
+  @Test
   void aRestartForgetsTheFenceButNeverReopensTheSegment() {
     cluster.write(writer, "a");
     cluster.writerMachine.pause();

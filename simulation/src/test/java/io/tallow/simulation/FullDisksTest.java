@@ -8,11 +8,13 @@ import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever frees space never waits behind something that needs space. */
 final class FullDisksTest {
@@ -197,35 +198,38 @@ final class FullDisksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {FULL_FOR_LOGS, FULL})
+  @ValueSource(longs = {FULL_FOR_LOGS, FULL, FULL_FOR_LOG_TAILS})
   void aLogOnTheOnlyTwoRoomyDisksIsSealedWithoutOneOfThem(long freeOnOthers) {
-    loseAnOwnerAndOneOfTwoRoomyDisks(freeOnOthers);
+    loseAnOwnerAndOneOfTwoRoomyDisks(disk -> disk.volume().setFreeBytes(freeOnOthers));
 
-    assertThat(stage.await(client.sql(DATABASE, "SELECT count(*) FROM big")).error()).isEmpty();
+    Answer counted = stage.await(client.sql(DATABASE, "SELECT count(*) FROM big"));
+    assertThat(counted.error()).isEmpty();
+    assertThat(counted.rows().integer(0, 0)).isEqualTo(4 * 400);
+    run("DROP TABLE big PURGE");
   }
 
   @Test
   void aFailoverThatWaitsForRoomNamesTheFullDiskAndEndsOnceItHasSome() {
-    List<Machine> full = loseAnOwnerAndOneOfTwoRoomyDisks(FULL_FOR_LOG_TAILS);
+    List<Machine> full =
+        loseAnOwnerAndOneOfTwoRoomyDisks(disk -> {
+          disk.volume().setFreeBytes(1);
+          disk.volume()
+              .beforeEachSync(() -> {
+                throw new IOException("Input/output error");
+              });
+        });
 
     assertThat(stage.await(stage.ask(new AdminRequest.ListProcedures(null, 100))).procedures())
-        .anyMatch(procedure -> procedure.toString().matches(".*disk-\\d: the disk is full.*"));
+        .anyMatch(procedure -> procedure.toString().matches(".*disk-\\d: .*(is full|failed).*"));
+    assertThat(stage.await(stage.ask(new AdminRequest.ListNodes())).nodes())
+        .anyMatch(node -> node.toString().matches(".*its failover waits for .*no copy on disk.*"));
+    full.forEach(disk -> disk.volume().beforeEachSync(() -> {}));
     full.forEach(disk -> disk.volume().setFreeBytes(FULL));
     assertThat(client.decide(DATABASE, "SELECT count(*) FROM big").error()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the whole log must be on two disks, and only one has room",
-      withExceptions = AssertionError.class)
-  void aLogThatFitsNoReserveIsSealedToo() {
-    loseAnOwnerAndOneOfTwoRoomyDisks(FULL_FOR_LOG_TAILS);
-
-    assertThat(stage.await(client.sql(DATABASE, "SELECT count(*) FROM big")).error()).isEmpty();
-  }
-
   /** Returns the other disks. */
-  private List<Machine> loseAnOwnerAndOneOfTwoRoomyDisks(long freeOnOthers) {
+  private List<Machine> loseAnOwnerAndOneOfTwoRoomyDisks(Consumer<Machine> fill) {
     long lease = stage.state().regions().get(regions.getFirst()).lease();
     List<Machine> roomy =
         stage.state().leases().get(lease).lastSegment().replicas().stream()
@@ -234,7 +238,7 @@ final class FullDisksTest {
             .toList();
     List<Machine> others =
         stage.cluster.machines(Role.DISK).stream().filter(disk -> !roomy.contains(disk)).toList();
-    others.forEach(disk -> disk.volume().setFreeBytes(freeOnOthers));
+    others.forEach(fill);
     for (int i = 0; i < 3; i++) {
       stage.world.runFor(Duration.ofSeconds(3));
       write("big", Duration.ZERO);

@@ -43,6 +43,7 @@ public sealed interface DiskRequest<R> extends Request<R> {
    * @param entries none asks only whether the disk would take some
    * @param onlyCopy no other replica could show that these entries were lost
    * @param overdue reads wait for these entries, so a full disk takes them from its reserve
+   * @param acknowledgedEnd a quorum has synced all entries before this one
    */
   record AppendEntries(
       long lease,
@@ -51,7 +52,8 @@ public sealed interface DiskRequest<R> extends Request<R> {
       long firstEntry,
       List<byte[]> entries,
       @Since(value = 4, hint = true) boolean onlyCopy,
-      @Since(value = 5, hint = true) boolean overdue)
+      @Since(value = 5, hint = true) boolean overdue,
+      @Since(value = 7, hint = true) long acknowledgedEnd)
       implements DiskRequest<AppendStatus> {}
 
   /** Asks whether the replica would still take the writer's appends (S13). */
@@ -100,14 +102,16 @@ public sealed interface DiskRequest<R> extends Request<R> {
    * @param intactEnd it has every entry from the one asked about up to here
    * @param endEntry it has none from here on. This exceeds {@code intactEnd} only after damage.
    * @param earlierBoots the boot ids under which its folder has lately run
+   * @param acknowledgedEnd the writer's last word on that in this boot, or 0
    */
   record Tail(
       long bootId,
       long intactEnd,
       long endEntry,
-      @Since(value = 5, hint = true) @Nullable List<Long> earlierBoots) {
+      @Since(value = 5, hint = true) @Nullable List<Long> earlierBoots,
+      @Since(value = 7, hint = true) long acknowledgedEnd) {
     public Tail(long bootId, long intactEnd, long endEntry) {
-      this(bootId, intactEnd, endEntry, null);
+      this(bootId, intactEnd, endEntry, null, 0);
     }
 
     /** Whether the folder is the one that a boot wrote to, though perhaps an older copy of it. */
@@ -146,6 +150,7 @@ public sealed interface DiskRequest<R> extends Request<R> {
    * Makes the node fetch the entries that it lacks, and answers once it has synced them all.
    *
    * @param urgent true when a failover waits, which no throttle may delay
+   * @param neededFrom unless it is 0, a full disk may leave out the entries before this one (S12)
    */
   record CopyLog(
       long lease,
@@ -153,15 +158,16 @@ public sealed interface DiskRequest<R> extends Request<R> {
       long endEntry,
       List<Address> sources,
       boolean urgent,
-      @Since(value = 4, hint = true) @Nullable String to)
+      @Since(value = 4, hint = true) @Nullable String to,
+      @Since(value = 7, hint = true) long neededFrom)
       implements DiskRequest<Done>, Addressed {
     public CopyLog(
         long lease, long firstEntry, long endEntry, List<Address> sources, boolean urgent) {
-      this(lease, firstEntry, endEntry, sources, urgent, null);
+      this(lease, firstEntry, endEntry, sources, urgent, null, 0);
     }
 
     public CopyLog forDisk(NodeIdentity disk) {
-      return new CopyLog(lease, firstEntry, endEntry, sources, urgent, disk.name());
+      return new CopyLog(lease, firstEntry, endEntry, sources, urgent, disk.name(), neededFrom);
     }
   }
 

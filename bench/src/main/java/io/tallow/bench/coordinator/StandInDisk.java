@@ -72,6 +72,10 @@ final class StandInDisk extends StandIn {
 
   private DiskRequest.Tail emptyFrom(long entry) {
     return new DiskRequest.Tail(
-        identity.bootId(), entry, entry, LongStream.range(1, identity.bootId()).boxed().toList());
+        identity.bootId(),
+        entry,
+        entry,
+        LongStream.range(1, identity.bootId()).boxed().toList(),
+        0);
   }
 }

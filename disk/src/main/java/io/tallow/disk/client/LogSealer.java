@@ -207,8 +207,17 @@ public final class LogSealer implements LogRecovery {
       if (end == firstEntry || isSecure()) {
         return CompletableFuture.completedFuture(endAt(end));
       }
+      // Acknowledged entries have had their quorum. One whole copy shows that they can be read.
+      long neededFrom = holders.isEmpty() ? 0 : longest(Tail::acknowledgedEnd);
       CopyLog request =
-          new CopyLog(open.lease(), firstEntry, end, Replicas.addresses(bestFirst()), true);
+          new CopyLog(
+              open.lease(),
+              firstEntry,
+              end,
+              Replicas.addresses(bestFirst()),
+              true,
+              null,
+              neededFrom);
       List<CompletableFuture<?>> copies = new ArrayList<>();
       fences.forEach((replica, fence) -> {
         if (!holders.contains(replica)) {

@@ -228,6 +228,11 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
   }
 
   @Override
+  public long acknowledgedEnd() {
+    return acknowledgedEnd;
+  }
+
+  @Override
   public boolean wasAnyPromptSince(long time) {
     return segments.streams().stream().anyMatch(stream -> stream.wasPromptSince(time));
   }

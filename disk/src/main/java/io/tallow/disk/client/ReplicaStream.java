@@ -26,6 +26,8 @@ final class ReplicaStream {
     /** Returns the latest round of S13. Whatever is sent now began after it was asked for. */
     long round();
 
+    long acknowledgedEnd();
+
     boolean wasAnyPromptSince(long time);
 
     /** Whether entries have waited past their writes' deadlines for disks that refuse them. */
@@ -214,7 +216,15 @@ final class ReplicaStream {
   private void sendAppend(List<byte[]> entries) {
     boolean overdue = outOfUse && !entries.isEmpty() && owner.isOverdue();
     AppendEntries request =
-        new AppendEntries(lease, replica.bootId(), runStart, sentEnd, entries, onlyCopy, overdue);
+        new AppendEntries(
+            lease,
+            replica.bootId(),
+            runStart,
+            sentEnd,
+            entries,
+            onlyCopy,
+            overdue,
+            owner.acknowledgedEnd());
     sentEnd += entries.size();
     appendsInFlight++;
     new Call(overdue ? Kind.OVERDUE_APPEND : Kind.APPEND, entries.isEmpty() ? syncedEnd : sentEnd)

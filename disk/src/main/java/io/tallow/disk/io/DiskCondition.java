@@ -23,7 +23,7 @@ public final class DiskCondition {
     USUAL,
     /** All else waits for the failover of a sealed log, so its tail goes deeper than objects. */
     FAILOVER,
-    /** Reads wait for them. They are few, since their writer takes no more writes. */
+    /** Reads wait for them. They are few, since their writer had them all under way at once. */
     OVERDUE
   }
 
@@ -264,7 +264,7 @@ public final class DiskCondition {
     return journalNanos / 1e9;
   }
 
-  private boolean isFull() {
+  public synchronized boolean isFull() {
     return freeBytes < reserveBytes;
   }
 

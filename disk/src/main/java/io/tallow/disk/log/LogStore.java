@@ -103,15 +103,10 @@ public final class LogStore {
     return copyIn(copies, indexes, lease);
   }
 
-  /**
-   * Verifies consecutive entries, and completes once they are synced and can be read.
-   *
-   * @param urgent a failover waits for them, and so does all that could free space
-   */
+  /** Verifies consecutive entries, and completes once they are synced and can be read. */
   public CompletableFuture<Done> store(
-      long lease, long firstEntry, List<byte[]> entries, boolean urgent) {
-    return onJournalLoop(
-        () -> journal.append(lease, firstEntry, entries, urgent ? Need.FAILOVER : Need.USUAL));
+      long lease, long firstEntry, List<byte[]> entries, Need need) {
+    return onJournalLoop(() -> journal.append(lease, firstEntry, entries, need));
   }
 
   /** Use it only on its own loop. */

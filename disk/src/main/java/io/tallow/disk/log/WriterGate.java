@@ -34,6 +34,7 @@ public final class WriterGate {
   private static final class Progress {
     long acceptedEnd;
     long syncedEnd;
+    long acknowledgedEnd;
     CompletableFuture<Done> lastWrite = CompletableFuture.completedFuture(Done.DONE);
   }
 
@@ -91,6 +92,7 @@ public final class WriterGate {
       return CompletableFuture.completedFuture(verdict);
     }
     Progress writer = writers.computeIfAbsent(request.lease(), _ -> new Progress());
+    writer.acknowledgedEnd = Math.max(writer.acknowledgedEnd, request.acknowledgedEnd());
     long first = request.firstEntry();
     if (first > writer.acceptedEnd && first != request.runStart()) {
       return CompletableFuture.completedFuture(AppendStatus.GAP);
@@ -126,16 +128,22 @@ public final class WriterGate {
     fenced.add(lease);
     return store
         .onJournalLoop(() -> acceptedAppendsEnded(lease))
-        .thenApply(_ -> tail(lease, request.firstEntry()));
+        .thenApply(acknowledgedEnd -> tail(lease, request.firstEntry(), acknowledgedEnd));
   }
 
-  private CompletableFuture<Done> acceptedAppendsEnded(long lease) {
-    return writers.getOrDefault(lease, new Progress()).lastWrite.handle((_, _) -> Done.DONE);
+  /** Gives the end of the entries that the writer has called acknowledged. */
+  private CompletableFuture<Long> acceptedAppendsEnded(long lease) {
+    Progress writer = writers.getOrDefault(lease, new Progress());
+    return writer.lastWrite.handle((_, _) -> writer.acknowledgedEnd);
   }
 
-  private Tail tail(long lease, long firstEntry) {
+  private Tail tail(long lease, long firstEntry, long acknowledgedEnd) {
     return new Tail(
-        bootId, store.intactEnd(lease, firstEntry), store.endEntry(lease), earlierBoots);
+        bootId,
+        store.intactEnd(lease, firstEntry),
+        store.endEntry(lease),
+        earlierBoots,
+        acknowledgedEnd);
   }
 
   /**

@@ -2,6 +2,8 @@ package io.tallow.disk.upkeep;
 
 import io.tallow.disk.client.HedgedReads;
 import io.tallow.disk.client.Replicas;
+import io.tallow.disk.io.DiskCondition;
+import io.tallow.disk.io.DiskCondition.Need;
 import io.tallow.disk.log.LogStore;
 import io.tallow.wire.Address;
 import io.tallow.wire.DiskDuties.LogDuty;
@@ -25,11 +27,19 @@ public final class LogRepair {
   private final Loop loop;
   private final NodeIdentity self;
   private final LogStore store;
+  private final DiskCondition condition;
   private final HedgedReads reads;
   private final RepairPace pace;
   private final Map<CopyLog, CompletableFuture<Done>> running = new HashMap<>();
 
-  LogRepair(Loop loop, NodeIdentity self, LogStore store, HedgedReads reads, RepairPace pace) {
+  LogRepair(
+      Loop loop,
+      NodeIdentity self,
+      LogStore store,
+      DiskCondition condition,
+      HedgedReads reads,
+      RepairPace pace) {
+    this.condition = condition;
     this.loop = loop;
     this.self = self;
     this.store = store;
@@ -87,7 +97,12 @@ public final class LogRepair {
 
   private CompletableFuture<Done> copyNextGap(CopyLog request) {
     long lease = request.lease();
-    long first = store.intactEnd(lease, request.firstEntry());
+    // The rest would use up the room in which space is freed, and repair fetches it later.
+    boolean takesOnlyTheEnd = request.neededFrom() != 0 && condition.isFull();
+    long first =
+        store.intactEnd(
+            lease, Math.max(request.firstEntry(), takesOnlyTheEnd ? request.neededFrom() : 0));
+    Need need = takesOnlyTheEnd ? Need.OVERDUE : request.urgent() ? Need.FAILOVER : Need.USUAL;
     if (first >= request.endEntry()) {
       return CompletableFuture.completedFuture(Done.DONE);
     }
@@ -98,7 +113,7 @@ public final class LogRepair {
         .read(sources, new ReadEntries(lease, first, end), READ_TIMEOUT)
         .thenCompose(page ->
             store
-                .store(lease, first, page.items(), request.urgent())
+                .store(lease, first, page.items(), need)
                 .thenCompose(done ->
                     request.urgent()
                         ? CompletableFuture.completedFuture(done)

@@ -116,7 +116,7 @@ public final class Upkeep {
     HedgedReads reads = new HedgedReads(loop, environment.network());
     budget = new BackgroundBudget(loop);
     RepairPace pace = new RepairPace(loop, settings.repairBytesPerSecond(), condition, budget);
-    this.logRepair = new LogRepair(loop, self, logs, reads, pace);
+    this.logRepair = new LogRepair(loop, self, logs, condition, reads, pace);
     this.objectRepair = new ObjectRepair(environment, self, folders, pacts, reads, pace);
   }
 

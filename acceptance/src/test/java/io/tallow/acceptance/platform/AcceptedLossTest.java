@@ -68,6 +68,28 @@ class AcceptedLossTest {
   }
 
   @Test
+  void aRefusedCoordinatorGoesOnOnceItsFileIsRenamed() throws Exception {
+    found(THIS_BUILD);
+    copyTheFolder();
+    client.execute(null, "CREATE DATABASE north");
+    client.store("north", "t,k=north v=1 1");
+    Pause.sleep(Duration.ofSeconds(4));
+    putTheCopyBack();
+    Files.delete(own().resolve("accept-loss"));
+    var _ = catchThrowable(() -> cluster.restart("coordinator-1"));
+    Pause.until("the refusal", LIMIT, () -> Files.exists(own().resolve("outdated")));
+
+    cluster.blackOut();
+    Files.move(own().resolve("outdated"), own().resolve("accept-loss"));
+    cluster.run("up");
+
+    client.execute(null, "CREATE DATABASE south");
+    client.store("south", "t,k=south v=2 2");
+    assertOnlyItsOwnRow();
+    assertThat(own().resolve("accept-loss")).doesNotExist();
+  }
+
+  @Test
   void aNewFlushIsNotTakenForALostOne() throws Exception {
     found(THIS_BUILD);
     assertANewFlushOutlivesLostOnes(1);

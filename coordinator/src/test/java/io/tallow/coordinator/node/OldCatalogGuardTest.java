@@ -114,8 +114,7 @@ class OldCatalogGuardTest {
       assertThat(machine.volume().paths()).contains(Consensus.ACCEPT_LOSS);
     }
 
-    state.apply(new Change.Salvaged(era), new Observer(_ -> {}, _ -> {}));
-    guard.applied();
+    salvage();
 
     assertThat(ask(lease)).isCompleted();
     assertThat(ask(duties(stamp))).isCompleted();
@@ -128,11 +127,34 @@ class OldCatalogGuardTest {
     CatalogStamp stamp = stampAfter(10);
     era = 5;
     startWith(8);
-    state.apply(new Change.Salvaged(era), new Observer(_ -> {}, _ -> {}));
-    guard.applied();
+    salvage();
 
     assertThat(ask(duties(stamp))).isCompletedExceptionally();
     assertThat(world.await(guard.failure())).hasMessageContaining("older");
+  }
+
+  @Test
+  void renamingOutdatedAcceptsThatLossButNoneAfterARestart() throws IOException {
+    CatalogStamp lost = stampAfter(10);
+    startWith(9);
+    ask(duties(lost));
+    assertThat(world.await(guard.failure()))
+        .hasMessageContaining("\"outdated\" to \"accept-loss\"");
+    machine.volume().rename("outdated", "accept-loss");
+    era = 5;
+    startWith(9);
+    assertThat(guard.failure()).isNotDone();
+    salvage();
+    commit(5);
+    CatalogStamp later = ((DiskDuties) ask(duties(lost)).join()).stamp();
+
+    machine.losePower();
+    startWith(9, this::salvage);
+
+    assertThat(guard.acceptance()).isNull();
+    assertThat(ask(duties(later))).isCompletedExceptionally();
+    assertThat(world.await(guard.failure())).hasMessageContaining("older");
+    assertThat(machine.volume().paths()).containsExactly("outdated");
   }
 
   @Test
@@ -176,7 +198,16 @@ class OldCatalogGuardTest {
     return ((DiskDuties) ask(duties(null)).join()).stamp();
   }
 
+  private void salvage() {
+    state.apply(new Change.Salvaged(era), new Observer(_ -> {}, _ -> {}));
+    guard.applied();
+  }
+
   private void startWith(int changes) {
+    startWith(changes, () -> {});
+  }
+
+  private void startWith(int changes, Runnable restOfTheLog) {
     state = new ClusterState(ClusterState.Image.EMPTY);
     commit(changes);
     guard =
@@ -188,6 +219,7 @@ class OldCatalogGuardTest {
             () -> era,
             () -> CompletableFuture.completedFuture(++warnings));
     guard.start();
+    restOfTheLog.run();
     guard.leading(0);
     world.runFor(Duration.ofSeconds(1));
   }

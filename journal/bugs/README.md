@@ -559,6 +559,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A drained disk held the only copy](a-drained-disk-held-the-only-copy.md) (`LastCopyTest`)
 - [A compaction that ran out of disk kept it full](a-failed-compaction-kept-the-disk-full.md) (`StorageNodeTest`)
 - [A full disk was no spare for a failover](a-full-disk-was-no-spare.md) (`FullDisksTest`, `ReserveTest`)
+- [A long log did not fit a full disk](a-long-log-did-not-fit-a-full-disk.md) (`FullDisksTest`, `LogSealTest`)
 - [A log sealed away on silence](a-log-sealed-away-on-silence.md) (`LastCopyTest`, `LogSealTest`)
 - [A lost sector that passed for a torn write](a-lost-sector-that-passed-for-a-torn-write.md) (`LogStorageTest`)
 - [A repair can fill the remaining disks](a-repair-can-fill-the-remaining-disks.md) (`RepairRoomTest`, `ThirdCopiesTest`)
@@ -629,6 +630,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A dead disk stood for its host](a-dead-disk-stood-for-its-host.md) (`PactWitnessesTest`)
 - [A fatal flush killed four nodes](a-fatal-flush-killed-four-nodes.md) (`FatalWorkTest`)
 - [A full link failed sound nodes over](a-full-link-failed-sound-nodes-over.md) (`HealthTest`)
+- [A held flush kept its region closed](a-held-flush-kept-its-region-closed.md) (`LessMemoryTest`)
 - [A host that was slow only to the disks](a-host-slow-only-to-the-disks.md) (`DoubtfulHostTest`)
 - [A host that lost its large packets kept its regions](a-host-that-lost-large-packets-kept-its-regions.md) (`LostLargePacketsTest`, `LargePacketLossTest`)
 - [A host without large packets kept its regions](a-host-without-large-packets-kept-its-regions.md) (`LargePacketLossTest`)

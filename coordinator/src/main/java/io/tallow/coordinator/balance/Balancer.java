@@ -272,8 +272,9 @@ public final class Balancer {
     return isSettled(region) && !planned.includes(region) && !restingUntil.containsKey(region.id());
   }
 
+  /** A region that cannot flush might not open on a node with less memory. */
   static boolean isSettled(Region region) {
-    return !region.hidden() && region.tenure().isConfirmed();
+    return !region.hidden() && region.tenure().isConfirmed() && !region.isFlushHeld();
   }
 
   private void begin(long regionId, long target, Submission<Task> submission) {

@@ -111,9 +111,13 @@ public final class Relief {
       Opening last = openings.get(region.id());
       long deadline = last == null ? FIRST_DEADLINE_NANOS : last.deadlineNanos();
       Lease owner = state.leases().get(region.lease());
+      if (owner.isLive() && region.awaitsHeldFlush() && !cures.isMoving(region.id())) {
+        move(region, largerThan(owner), MoveRegion::unopened);
+      }
       if (last == null
           || last.epoch() != region.epoch()
           || !owner.isLive()
+          || region.awaitsHeldFlush()
           || (liveness.seemsLinkFull() && !context.stalledOpenings().isStalled(region))
           || fitness.isStrained()) {
         last = new Opening(region.epoch(), now, deadline);
@@ -131,6 +135,24 @@ public final class Relief {
       stillOpening.put(region.id(), last);
     }
     openings = stillOpening;
+  }
+
+  /**
+   * A node as large as the one that left a log opens its regions without a flush. It has usually
+   * just restarted, so the budget would keep it idle, while the region serves nothing.
+   */
+  private @Nullable Long largerThan(Lease owner) {
+    return state.leases().all().stream()
+        .filter(lease -> lease.isLive() && memoryOf(lease) > memoryOf(owner))
+        .filter(
+            lease -> fitness.canServe(lease) && !state.isDraining(lease) && state.roomOf(lease) > 0)
+        .max(Comparator.comparingInt(this::memoryOf))
+        .map(Lease::id)
+        .orElse(null);
+  }
+
+  private int memoryOf(Lease lease) {
+    return state.node(lease.node().name()).mostRegions();
   }
 
   /** An owner without cores can take a minute over what a node that is done opens in a second. */

@@ -43,7 +43,7 @@ final class FatalRewrites {
     }
 
     Duration holdAfter(int losses) {
-      if (losses < 2) {
+      if (losses < RewriteTry.LOSSES_BEFORE_A_HOLD) {
         return Duration.ZERO;
       }
       Duration growing = FIRST_FLUSH_HOLD.multipliedBy(1L << (2 * Math.min(losses - 2, 8)));
@@ -102,8 +102,26 @@ final class FatalRewrites {
     if (last.lease != leaseId) {
       until = Math.max(until, now + SETTLING.toNanos());
     }
-    note(work, new Attempt(leaseId, now >= until, losses, until), record);
-    return now >= until;
+    boolean begins = now >= until && !(isTrial(work, losses) && hasTrialUnderWay(leaseId));
+    note(work, new Attempt(leaseId, begins, losses, until), record);
+    return begins;
+  }
+
+  private static boolean isTrial(Work work, int losses) {
+    return work.isFlush && losses >= RewriteTry.LOSSES_BEFORE_A_HOLD;
+  }
+
+  /** Regions that fail over together would otherwise share the blame for ever. */
+  private boolean hasTrialUnderWay(long leaseId) {
+    return workspace.state().regions().ownedBy(leaseId).stream()
+        .anyMatch(region -> {
+          var flush = new Work(region.id(), true);
+          Attempt other = attempts.get(flush);
+          return other != null
+              && other.begun
+              && other.lease == leaseId
+              && isTrial(flush, other.losses);
+        });
   }
 
   private void note(Work work, Attempt next, Consumer<Change> record) {

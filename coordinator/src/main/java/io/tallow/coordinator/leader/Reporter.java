@@ -35,6 +35,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -62,7 +63,7 @@ final class Reporter {
 
   Reports.Nodes nodes() {
     return new Reports.Nodes(
-        describe(state.nodes(), soleHolders()),
+        describe(state.nodes(), soleHolders(), ClosedRegions.reasons(workspace)),
         RackRisks.of(
             workspace.context().domains(), workspace.context().strays(), consensus.arbiterVotes()),
         SecondFailureRisks.of(workspace.context(), consensus.arbiterVotes()),
@@ -72,19 +73,21 @@ final class Reporter {
 
   Reports.Nodes gateways() {
     return new Reports.Nodes(
-        describe(state.nodes(Role.GATEWAY), Set.of()),
+        describe(state.nodes(Role.GATEWAY), Set.of(), Map.of()),
         null,
         null,
         workspace.clock().report(),
         archive.report());
   }
 
-  private List<Reports.Node> describe(Collection<Node> nodes, Set<String> soleHolders) {
+  private List<Reports.Node> describe(
+      Collection<Node> nodes, Set<String> soleHolders, Map<String, String> waits) {
     Set<String> complete =
         nodes.stream().filter(this::isComplete).map(Node::name).collect(Collectors.toSet());
     return nodes.stream()
         .sorted(Comparator.comparing(Node::name))
-        .map(node -> describe(node, soleHolders.contains(node.name()), complete))
+        .map(node ->
+            describe(node, soleHolders.contains(node.name()), complete, waits.get(node.name())))
         .toList();
   }
 
@@ -222,13 +225,15 @@ final class Reporter {
             || LoneSegments.hasLogs(workspace.context(), node.name()));
   }
 
-  private Reports.Node describe(Node node, boolean soleHolder, Set<String> complete) {
+  private Reports.Node describe(
+      Node node, boolean soleHolder, Set<String> complete, @Nullable String wait) {
     Lease lease = state.leases().findLive(node.lease());
     int regions =
         lease != null
             ? state.regions().countOwnedBy(lease.id())
             : state.regions().countPlacedOn(node.name());
     Finding finding = liveness.finding(node.name());
+    String illness = finding.verdict() == HealthState.HEALTHY ? null : finding.reason();
     return new Reports.Node(
         node.name(),
         node.role(),
@@ -241,7 +246,7 @@ final class Reporter {
         liveness.silence(node.name()).toMillis(),
         node.role() == Role.DISK ? missingCopies(node.name(), regions) : 0,
         finding.verdict().label(),
-        finding.verdict() == HealthState.HEALTHY ? null : finding.reason(),
+        wait == null ? illness : illness == null ? wait : illness + "; " + wait,
         node.identity().rack(),
         complete.contains(node.name()),
         LoneSegments.logsDependingOn(workspace.context(), node.name(), complete));

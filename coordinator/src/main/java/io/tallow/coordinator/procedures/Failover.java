@@ -30,6 +30,8 @@ public sealed interface Failover extends Task {
     return Submission.system(TYPE, subject, List.of(), new Fence(lease.id()));
   }
 
+  long leaseId();
+
   @Override
   default boolean goesFirst() {
     return true;

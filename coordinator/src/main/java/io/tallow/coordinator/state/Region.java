@@ -86,6 +86,16 @@ public record Region(
     return tenure.skippedEpochs() == 0 ? left : left.afterLostChanges(logEnd);
   }
 
+  /** Whether owners were lost in its flushes, so that the next has to wait. */
+  public boolean isFlushHeld() {
+    return flush != null && !flush.begun() && flush.losses() >= RewriteTry.LOSSES_BEFORE_A_HOLD;
+  }
+
+  /** Whether its owner lacks the memory to open it without that flush. */
+  public boolean awaitsHeldFlush() {
+    return isFlushHeld() && flush != null && flush.lease() == lease() && tenure.confirmedAt() == 0;
+  }
+
   Region with(Tenure newTenure) {
     return with(newTenure, contents, home, flush, compaction);
   }

@@ -8,4 +8,7 @@ package io.tallow.coordinator.state;
  * @param losses how many owners in a row were lost during that work
  * @param heldUntilMillis by the wall clock of the leader that noted it
  */
-public record RewriteTry(long lease, boolean begun, int losses, long heldUntilMillis) {}
+public record RewriteTry(long lease, boolean begun, int losses, long heldUntilMillis) {
+  /** One loss may be chance. */
+  public static final int LOSSES_BEFORE_A_HOLD = 2;
+}

@@ -86,6 +86,8 @@ class HeldAlarmsTest extends AlertStage {
         "now() - time BETWEEN INTERVAL '0 seconds' AND INTERVAL '5 minutes'",
         WINDOW + " AND time <= (SELECT now())",
         WINDOW + " AND time <= (SELECT now() - seconds * INTERVAL '1 second' FROM lag)",
+        "time BETWEEN (SELECT now() - seconds * INTERVAL '5 minutes' FROM lag)"
+            + " AND now() - INTERVAL '1 second'",
         WINDOW + " AND time AT TIME ZONE 'Asia/Tokyo' <= now() AT TIME ZONE 'Asia/Tokyo'",
         WINDOW + " AND time::timestamp <= localtimestamp",
         WINDOW + " AND NOT extract(epoch FROM time) > extract(epoch FROM now())",
@@ -93,7 +95,7 @@ class HeldAlarmsTest extends AlertStage {
         "abs(extract(epoch FROM now() - time) - 150) <= 150"
       })
   void aCoolRowEndsAnAlarmHoweverTheEndIsWritten(String window) {
-    run("CREATE TABLE lag (seconds BIGINT PRIMARY KEY)", "INSERT INTO lag VALUES (0)");
+    run("CREATE TABLE lag (seconds BIGINT PRIMARY KEY)", "INSERT INTO lag VALUES (1)");
     fire(HOT.replace(WINDOW, window));
     oil("b", 90);
     pass(4);
@@ -184,13 +186,55 @@ class HeldAlarmsTest extends AlertStage {
   }
 
   @Test
-  @ExpectedToFail("such an end cannot be told from a baseline's")
   void aCoolRowEndsAnAlarmThatEndsEarlyAndReadsATableWithoutATime() {
     run("CREATE TABLE lag (seconds BIGINT PRIMARY KEY)", "INSERT INTO lag VALUES (1)");
     fire(HOT.replace(WINDOW, "time <= (SELECT now() - seconds * INTERVAL '1 second' FROM lag)"));
     oil("a", 10);
     pass(30);
     assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void aTableThatGivesTheEndAndThePresentValueKeepsThatEnd() {
+    run(
+        "CREATE TABLE state (farm TEXT PRIMARY KEY, oil BIGINT, lag BIGINT)",
+        "INSERT INTO state VALUES ('a', 95, 5)",
+        "INSERT INTO t VALUES ('a', now() - INTERVAL '3 minutes', 50), ('a', now(), 95)",
+        """
+        CREATE ALERT hot EVERY '1 second' AS SELECT farm FROM state s JOIN t USING (farm)
+        WHERE time <= (SELECT now() - max(lag) * INTERVAL '1 second' FROM state)
+        GROUP BY 1, s.oil HAVING s.oil > 20 + max(t.oil)
+        """);
+    pass(30);
+    assertThat(resolved).isEmpty();
+    assertThat(manager.firing("hot")).hasSize(1);
+  }
+
+  /** The table has a turbine's present oil, and its hot row ages into the baseline. */
+  @Test
+  void aRiseOverABaselineIsHeld() {
+    assertThat(firesOnceTheLaterRowCounts()).isTrue();
+  }
+
+  /** The table has a turbine's usual power, and a row says that it has recovered. */
+  @Test
+  @ExpectedToFail("the query and the rows are those of a rise over a baseline")
+  void aRecoveryFromUnderALimitEndsItsAlarm() {
+    assertThat(firesOnceTheLaterRowCounts()).isFalse();
+  }
+
+  private boolean firesOnceTheLaterRowCounts() {
+    run(
+        "CREATE TABLE other (farm TEXT PRIMARY KEY, level BIGINT)",
+        "INSERT INTO other VALUES ('a', 95)",
+        "INSERT INTO t VALUES ('a', now() - INTERVAL '3 minutes', 50), ('a', now(), 95)",
+        """
+        CREATE ALERT hot EVERY '1 second' AS SELECT farm FROM other JOIN t USING (farm)
+        WHERE time <= now() - INTERVAL '5 seconds' GROUP BY 1, level
+        HAVING last(oil, time) < level - 20
+        """);
+    pass(30);
+    return !manager.firing("hot").isEmpty();
   }
 
   /** The times that are tried miss last year's day, so the test looks like one window. */

@@ -58,11 +58,10 @@ final class Reading implements ScanWatcher {
   @Override
   public void scanning(TableSchema table, ScanPlan plan) {
     tables.put(table.id(), table.name().hashCode());
-    if (!table.hasTime()) {
-      // Its rows say how things are at present.
-      ends.noteScan(now);
-    } else if (plan.maxTime() > 0) {
-      ends.noteScan(plan.maxTime() - laterNanos);
+    // A scan that only confirms a table's version reads no time.
+    if (plan.minTime() <= plan.maxTime() && (plan.maxTime() > 0 || !table.hasTime())) {
+      // The rows of a table without a time say how things are at present.
+      ends.noteScan(table.hasTime() ? plan.maxTime() - laterNanos : now);
     }
     mayLackExpiredRows |=
         table.ttlNanos() > 0

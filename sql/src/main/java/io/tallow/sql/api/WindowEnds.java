@@ -19,6 +19,8 @@ public final class WindowEnds {
 
   private long earliestMoved = Long.MAX_VALUE;
 
+  private boolean isComputingBound;
+
   public WindowEnds(long now) {
     this.now = now;
   }
@@ -32,7 +34,17 @@ public final class WindowEnds {
    * why the alarm fires, so no end may move over those that are dated up to {@code now()}.
    */
   public void noteScan(long last) {
-    horizon = Math.max(horizon, Math.min(last, now) - ROUNDING_NANOS);
+    if (!isComputingBound) {
+      horizon = Math.max(horizon, Math.min(last, now) - ROUNDING_NANOS);
+    }
+  }
+
+  /**
+   * Says whether the scans from here on only compute a window's bound, as from a table of delays.
+   * No window is compared with their rows, so they keep no end in its place.
+   */
+  public void setComputingBound(boolean isComputing) {
+    isComputingBound = isComputing;
   }
 
   /** Takes a window's end, and gives whether it moves on with the clock. */

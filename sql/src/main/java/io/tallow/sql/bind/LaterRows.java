@@ -67,7 +67,8 @@ final class LaterRows {
       clock.ends().noteStart(first);
     }
     if (last == null || !clock.ends().moves(last)) {
-      return test;
+      // With its subqueries, the test would read their tables again, as rows to compare with.
+      return isNegated ? Calls.test(Operation.NOT, wanted) : wanted;
     }
     // The test itself decides up to its end, since the trial can miss a narrow stretch or gap.
     Expression moved =
@@ -89,11 +90,17 @@ final class LaterRows {
     boolean testsTime =
         Expressions.reads(
             test, column -> column.type().isTimestamp() && !Nodes.provides(subqueries, column));
-    return subqueries instanceof Node.Join
-            && testsTime
-            && Nodes.referenced(whole).stream().noneMatch(column -> isStoredTime(column, whole))
-        ? new EarlySubqueries(clause.scope()).putInto(List.of(test), subqueries).getFirst()
-        : test;
+    if (!(subqueries instanceof Node.Join)
+        || !testsTime
+        || Nodes.referenced(whole).stream().anyMatch(column -> isStoredTime(column, whole))) {
+      return test;
+    }
+    // Binding breaks off while the subqueries run, and comes back here with their values.
+    clock.ends().setComputingBound(true);
+    Expression known =
+        new EarlySubqueries(clause.scope()).putInto(List.of(test), subqueries).getFirst();
+    clock.ends().setComputingBound(false);
+    return known;
   }
 
   private static boolean isStoredTime(Column column, Node rows) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case runs on the storage nodes, and on the gateway as it does before cluster version 5. */
 class TimeWeightedTest {
@@ -187,6 +188,9 @@ class TimeWeightedTest {
           SELECT AREA FROM DATES WHERE DAY @ 23
           SELECT AREA FROM (SELECT to_char(LOCAL, 'YYYY-MM-DD')::date AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE DAY @ 23
           SELECT AREA FROM (SELECT make_date(2025, m, d) AS t, avg(power) AS power FROM (SELECT extract(month FROM LOCAL)::int AS m, extract(day FROM LOCAL)::int AS d, power FROM fleet) r GROUP BY 1) s WHERE DAY @ 23
+          SELECT AREA FROM (SELECT to_char(LOCAL, 'YYYY-MM-DD')::timestamp AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE DAY @ 23
+          SELECT AREA FROM (SELECT DATE '2025-01-01' + (extract(doy FROM LOCAL)::int - 1) AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE DAY @ 23
+          SELECT AREA FROM (SELECT TIMESTAMP '2025-01-01' + (extract(doy FROM LOCAL)::int - 1) * INTERVAL '1 day' AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE DAY @ 23
           SELECT AREA FROM (SELECT t::text::date AS t, power FROM DATES) r WHERE DAY @ 23
           SELECT AREA FROM DATES WHERE t BETWEEN '2025-03-29' AND '2025-03-31' @ 47
           SELECT AREA FROM DATES WHERE t >= (SELECT DATE '2025-03-30') AND t < TIMESTAMP '2025-03-31' @ 23
@@ -221,6 +225,36 @@ class TimeWeightedTest {
     aShownTimeWeighsItsStoredInstants(
         "SELECT AREA FROM (SELECT to_char(time, 'YYYY-MM-DD')::date AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE DAY",
         hours);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "to_timestamp(to_char(LOCAL, 'YYYY-MM-DD'), 'YYYY-MM-DD')",
+        "to_char(LOCAL, 'YYYY-MM-DD')::timestamptz",
+        "make_timestamptz(2025, extract(month FROM LOCAL)::int, extract(day FROM LOCAL)::int, 0, 0, 0)",
+        "to_char(LOCAL, 'YYYY-MM-DD')::timestamp AT TIME ZONE 'Europe/Paris'"
+      })
+  void anInstantThatIsBuiltInTheZoneOfItsPartsIsReal(String day) {
+    client.run("SET TIME ZONE 'Europe/Paris'");
+    aShownTimeWeighsItsStoredInstants(
+        "SELECT AREA FROM (SELECT %s AS t, avg(power) AS power FROM fleet GROUP BY 1) s WHERE DAY"
+            .formatted(day),
+        "23");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "to_timestamp(to_char(time AT TIME ZONE 'Europe/Paris', 'YYYY-MM-DD'), 'YYYY-MM-DD')",
+        "to_timestamp(floor(extract(epoch FROM time AT TIME ZONE 'Europe/Paris') / 86400) * 86400)"
+      })
+  void anInstantThatIsBuiltFromTheReadingsOfAnotherZoneIsRefused(String day) {
+    assertThat(
+            client.failure(
+                "SELECT integral(power, t) FROM (SELECT %s AS t, avg(power) AS power FROM fleet GROUP BY 1) s"
+                    .formatted(day)))
+        .hasMessageContaining("cannot undo a zone");
   }
 
   @Test

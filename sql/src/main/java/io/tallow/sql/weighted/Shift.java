@@ -93,6 +93,15 @@ record Shift(List<Call> steps) {
     return steps.stream().allMatch(step -> EVEN.contains(step.operation()));
   }
 
+  /** Whether nothing makes it uneven but the zone that a call has among its operands. */
+  boolean isOnlyInZoneOf(Call call) {
+    return steps.stream()
+        .allMatch(step ->
+            EVEN.contains(step.operation())
+                || (step.operation() == Operation.TO_LOCAL
+                    && call.arguments().contains(step.argument(1))));
+  }
+
   /** Where it shows an instant. */
   long of(long instant) {
     return of(new long[] {instant})[0];

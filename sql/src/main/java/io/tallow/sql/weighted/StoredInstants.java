@@ -130,7 +130,26 @@ record StoredInstants(ColumnIds ids) {
           ? Shown.plainly(rows, time)
           : new Shown(inner.rows, inner.instant, inner.shift.then(step), inner.replaced);
     }
+    if (time instanceof Expression.Call call && isBuiltFromParts(call)) {
+      return ofBuiltTime(rows, call);
+    }
     Refusal.UNCLEAR_SHIFT.throwIf(time instanceof Expression.Call call && hidesShift(rows, call));
+    return Shown.plainly(rows, time);
+  }
+
+  /** Whether only texts, numbers and the like make a time or a date differ from row to row. */
+  private static boolean isBuiltFromParts(Expression.Call moment) {
+    return moment.arguments().stream()
+        .noneMatch(each -> TimeTests.isMoment(each) && !each.columnIds().isEmpty());
+  }
+
+  /** A reading lies in the zone of its parts. An instant is real only if that zone reads them. */
+  private Shown ofBuiltTime(Node rows, Expression.Call time) {
+    Shift shift = ofParts(rows, time.arguments());
+    if (time.type() != ValueType.TIMESTAMP) {
+      return ofBucket(rows, time, shift);
+    }
+    Refusal.UNCLEAR_SHIFT.throwIf(!shift.isEven() && !shift.isOnlyInZoneOf(time));
     return Shown.plainly(rows, time);
   }
 
@@ -185,6 +204,9 @@ record StoredInstants(ColumnIds ids) {
     }
     if (call.operation() == Operation.CAST && call.argument(0).type().isTimestamp()) {
       return trace(rows, call.argument(0)).shift;
+    }
+    if (isBuiltFromParts(call)) {
+      return ofParts(rows, call.arguments());
     }
     List<Shift> inner =
         call.arguments().stream()

@@ -329,9 +329,12 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Stale markers were lost behind a subquery](markers-lost-behind-a-subquery.md) (`ComputedMarkersTest`)
 - [A FILTER kept the stale markers that it drops](a-filter-kept-stale-markers.md) (`ComputedMarkersTest`)
 - [Stale markers were lost in joins, windows and views](markers-lost-in-joins-windows-and-views.md) (`ComputedMarkersTest`)
+- [A materialized view bridged stale markers](a-view-bridged-stale-markers.md) (`StoredMarkersTest`)
+- [IS TRUE was taken for a FILTER](is-true-was-taken-for-a-filter.md) (`ComputedMarkersTest`)
 - [Another series' marker ended a CASE](another-series-marker-ended-a-case.md) (`ComputedMarkersTest`)
 - [A date as the time of a time-weighted aggregate](a-date-as-the-weighed-time.md) (`TimeWeightedTest`)
 - [A date that was built from parts lost its zone](a-date-from-parts-lost-its-zone.md) (`TimeWeightedTest`)
+- [A timestamp that was built from parts lost its zone](a-built-timestamp-lost-its-zone.md) (`TimeWeightedTest`)
 - [One time-weighted aggregate excused another](one-aggregate-excused-another.md) (`TimeWeightedTest`)
 
 ## Nanoseconds over PostgreSQL
@@ -653,6 +656,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [One late answer gave a node its time for orders anew](a-late-answer-renewed-the-time-for-orders.md) (`BusyNodesTest`)
 - [A second look moved the wrong ends](a-second-look-moved-the-wrong-ends.md) (`HeldAlarmsTest`)
 - [An alarm resolved as its row aged into a baseline](an-alarm-resolved-as-its-row-aged-into-a-baseline.md) (`HeldAlarmsTest`)
+- [A table of delays held an alarm](a-table-of-delays-held-an-alarm.md) (`HeldAlarmsTest`)
 - [On full disks, a silent node was never failed over](full-disks-stopped-failovers-of-silent-nodes.md) (`StandingConditionsTest`)
 - [A late leader counted serving regions as unavailable](late-leader-counted-regions-as-unavailable.md) (`OutageReportTest`)
 - [A path that lost large packets stopped queries for good](path-without-large-packets-stopped-queries.md) (`StandingConditionsTest`, `NettyNetworkTest`)

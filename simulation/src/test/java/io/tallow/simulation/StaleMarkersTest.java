@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Time-weighted aggregates count no time between a stale marker and the series' next sample. */
 final class StaleMarkersTest extends SqlStage {
@@ -82,9 +81,6 @@ final class StaleMarkersTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a rollup does not store why a computed input was null",
-      withExceptions = AssertionError.class)
   void aMaterializedViewKeepsTheMarkersOfAComputedValue() {
     addView("avg(abs(value))");
     assertThat(rows(spelled("HELD FROM buckets WHERE RANGE"))).hasToString("[[130]]");

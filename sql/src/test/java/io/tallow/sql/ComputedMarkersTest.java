@@ -41,6 +41,8 @@ class ComputedMarkersTest {
           coalesce(value / 1000, 2) @ 100
           value / 200 / length(farm) @ 20
           CASE WHEN value > 0 THEN 1 WHEN value <= 0 THEN 0 END @ 20
+          CASE WHEN (value > 0) IS TRUE THEN 1 END @ 20
+          CASE WHEN coalesce(farm > 'a', false) AND value > 0 THEN value / 1000 END @ 20
           CASE WHEN value IS NOT NULL THEN length(farm) END @ 100
           CASE farm WHEN 'marge' THEN value / 1000 END @ 20
           coalesce(value / 1000, nullif(length(farm), 5)) @ 20
@@ -131,6 +133,9 @@ class ComputedMarkersTest {
           value >= 0 OR value IS NULL @ 20
           turbine = 't01' OR value >= 0 @ 20
           turbine = 't01' @ 20
+          value IN (SELECT unnest(ARRAY[1000, 7])) @ 60
+          EXISTS (SELECT FROM (VALUES (7), (8)) v (least) WHERE value > least) @ 60
+          turbine IN (SELECT unnest(ARRAY['t01', 'b'])) @ 20
           """)
   void aFilterKeepsTheMarkersThatWhereWouldKeep(String condition, String total) {
     String rows = "(SELECT *, value / 1000 AS kw FROM fleet) r";
@@ -164,13 +169,31 @@ class ComputedMarkersTest {
     assertTotal("(%s) s".formatted(rows), total);
   }
 
-  /** Other turbines give a value only while it is negative, which their markers cannot tell. */
+  /** The other turbine gives a value only while it is negative. Its marker comes at minute 55. */
+  @ParameterizedTest
+  @CsvSource({"5, 5, 20", "-5, -5, 15", "-5, 5, 15", ", 5, 20", "-5, , 13"})
+  void aMarkerCountsIfItsSeriesHasGivenAValue(Double first, Double second, String total) {
+    add(58, "t02", first);
+    add(57, "t02", second);
+    add(55, "t02", null);
+    String value = "CASE WHEN value < 0 THEN 1 WHEN turbine = 't01' THEN value / 1000 END";
+    String rows = "SELECT farm, turbine, time, %s AS kw FROM fleet".formatted(value);
+    for (String source :
+        List.of(
+            "(SELECT farm, time, sum(kw) AS kw FROM (%s) r GROUP BY 1, 2) s",
+            "(SELECT farm, time, max(kw) AS kw FROM (%1$s UNION ALL %1$s) r GROUP BY 1, 2) s",
+            "(SELECT farm, time_bucket('1 min', time) AS time, sum(kw) AS kw FROM (%s) r GROUP BY 1, 2) s")) {
+      assertTotal(source.formatted(rows), total);
+    }
+  }
+
   @Test
-  void aCaseThatTestsTheValueBeforeItPicksSeriesIsRefused() {
-    assertThat(
-            client.failure(
-                "SELECT integral(kw, time) FROM (SELECT time, sum(CASE WHEN value < 0 THEN 0 WHEN turbine = 't01' THEN value END) AS kw FROM fleet GROUP BY 1) s"))
-        .hasMessageContaining("pick the series first");
+  void aValueThatWasGivenBeforeTheRangeCountsToo() {
+    add(70, "t02", -5.0);
+    add(55, "t02", null);
+    assertTotal(
+        "(SELECT farm, time, sum(CASE WHEN value < 0 THEN 1 WHEN turbine = 't01' THEN value / 1000 END) AS kw FROM fleet GROUP BY 1, 2) s",
+        "15");
   }
 
   @Test

@@ -287,11 +287,7 @@ final class Aggregates {
     Expression bound = arguments.binder().bind(condition, ValueType.BOOLEAN, "FILTER");
     Clause place = arguments.binder().place();
     Expression admitted = LaterRows.admit(List.of(bound), place).getFirst();
-    // A materialized view's stored aggregates must keep their form.
-    ViewBinder view = outer.context().view();
-    return view == null || view.isPlain()
-        ? StaleMarkers.asFilter(admitted, place.scope().relation().node(), place.scope().ids())
-        : admitted;
+    return StaleMarkers.asFilter(admitted, place.scope().relation().node(), place.scope().ids());
   }
 
   private void refuseWithinGroup() {

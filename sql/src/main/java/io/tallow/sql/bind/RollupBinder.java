@@ -38,10 +38,12 @@ final class RollupBinder {
       throw RollupShape.refusal(
           "must read a table, not another view. A plain view can read a materialized one");
     }
-    RollupQuery query = shape.query();
+    // Gateways of earlier releases take a rollup with more values than they expect for corrupt.
+    boolean flagsMarkers = context.traits().endsSeries();
+    RollupQuery query = shape.query(flagsMarkers);
     Context later =
         Context.running(context.session(), List.of(), context.now() + ANOTHER_TIME_NANOS);
-    if (!query.equals(new RollupShape(binding.apply(later)).query())) {
+    if (!query.equals(new RollupShape(binding.apply(later)).query(flagsMarkers))) {
       throw RollupShape.refusal("cannot depend on now(). Give it a ttl instead");
     }
     return new BoundView(

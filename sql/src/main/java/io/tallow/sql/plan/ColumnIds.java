@@ -8,6 +8,7 @@ import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,7 @@ public final class ColumnIds {
 
   private final Set<Long> exactEnds = new HashSet<>();
   private final Set<Column> sent = new HashSet<>();
-  private final Set<Column> storedMarkers = new HashSet<>();
+  private final Map<Column, Expression> storedMarkers = new LinkedHashMap<>();
   private boolean matchesMicroseconds;
   private boolean joinsMicroseconds;
   private boolean keepsKeysExact;
@@ -77,12 +78,17 @@ public final class ColumnIds {
     return sent.contains(column);
   }
 
-  /** Notes that a rollup's column is null just in the buckets that hold only stale markers. */
-  public void noteMarkers(Column column) {
-    storedMarkers.add(column);
+  /** Notes that a rollup's column is a stale marker in the buckets that pass a test. */
+  public void noteMarkers(Column column, Expression test) {
+    storedMarkers.put(column, test);
   }
 
-  /** The columns of a table or a rollup whose nulls are stale markers. */
+  /** The condition that one of {@link #markersOf} holds a marker. */
+  public Expression markerTest(Column column) {
+    return storedMarkers.getOrDefault(column, Expressions.test(Operation.IS_NULL, column));
+  }
+
+  /** The columns of a table or a rollup whose nulls can be stale markers. */
   public List<Column> markersOf(Node.Table table) {
     var fields = table.schema().fields();
     Column only = fields.size() == 1 ? table.column(fields.getFirst()) : null;
@@ -93,7 +99,7 @@ public final class ColumnIds {
     }
     return storedMarkers.isEmpty()
         ? List.of()
-        : table.columns().stream().filter(storedMarkers::contains).toList();
+        : storedMarkers.keySet().stream().filter(Nodes.of(table)).toList();
   }
 
   /** How many ids a table is given. */
@@ -105,7 +111,7 @@ public final class ColumnIds {
   public ColumnIds copy() {
     ColumnIds copy = new ColumnIds();
     copy.sent.addAll(sent);
-    copy.storedMarkers.addAll(storedMarkers);
+    copy.storedMarkers.putAll(storedMarkers);
     copy.widensTimes = widensTimes;
     copy.exactEnds.addAll(exactEnds);
     copy.next = next;

@@ -1,8 +1,10 @@
 package io.tallow.sql.plan;
 
+import io.tallow.model.Rollup;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.scan.RollupQuery;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.syntax.Errors;
 import java.util.Collection;
@@ -83,7 +85,16 @@ public final class Copies {
             .schema()
             .columns()
             .forEach(each -> renamed.put(table.column(each), copy.column(each)));
-        ids.markersOf(table).forEach(each -> ids.noteMarkers((Column) of(each)));
+        // A rollup's values can have types that no table's column has, such as integer.
+        for (Rollup rollup : table.schema().allRollups()) {
+          RollupQuery query = RollupQuery.of(rollup.contents());
+          for (int i = 0; i < query.aggregates().size(); i++) {
+            Column stored = query.column(rollup.contents(), i);
+            renamed.put(table.column(stored), copy.column(stored));
+          }
+        }
+        ids.markersOf(table)
+            .forEach(each -> ids.noteMarkers((Column) of(each), of(ids.markerTest(each))));
         yield copy;
       }
       case Node.Values(var columns, Page rows) -> new Node.Values(fresh(columns), rows);

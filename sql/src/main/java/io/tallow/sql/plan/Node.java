@@ -59,6 +59,11 @@ public sealed interface Node {
       return tags().containsAll(Expressions.columns(List.of(expression)));
     }
 
+    /** The reverse of {@link #inSchema}. */
+    Column column(Column stored) {
+      return new Column(firstId + stored.id(), stored.type());
+    }
+
     /** The expression with the schema's ids, as a scan takes it. */
     public Expression inSchema(Expression expression) {
       if (firstId == 0) {

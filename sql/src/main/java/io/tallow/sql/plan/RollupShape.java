@@ -17,6 +17,8 @@ import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.RollupParts;
 import io.tallow.model.scan.RollupQuery;
 import io.tallow.sql.api.StaleSchemaException;
+import io.tallow.sql.weighted.StaleMarkers;
+import io.tallow.sql.weighted.StoredMarkers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -27,7 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The grouping at the bottom of a materialized view's query. It tells what the rollup must store,
@@ -74,14 +78,48 @@ public final class RollupShape {
   }
 
   private Expression stored(Expression expression) {
-    return table.inSchema(inlined(expression));
+    return table.inSchema(inlined(StaleMarkers.unlabelled(expression)));
+  }
+
+  /** Null if no stale markers reach the buckets. */
+  private @Nullable StoredMarkers markers(Expression.Bucket bucket) {
+    return ColumnIds.apart().markersOf(table).stream()
+        .map(value -> new StoredMarkers(table, value, each -> isEvenIn(bucket, each)))
+        .filter(markers -> conditions.stream().noneMatch(markers::dropsAll))
+        .findAny()
+        .orElse(null);
+  }
+
+  private boolean isEvenIn(Expression.Bucket bucket, Expression value) {
+    if (Expressions.reads(value, each -> !table.isOfSeries(each) && !each.equals(table.time()))) {
+      return false;
+    }
+    Expression.Bucket grain = TimeGrain.of(List.of(value), table.time());
+    return grain == null
+        || (grain.width() % bucket.width() == 0
+            && (grain.origin() - bucket.origin()) % bucket.width() == 0);
+  }
+
+  /** Gives each part that a stale marker can leave null, with its aggregate's input. */
+  private void forEachNullablePart(BiConsumer<Aggregate, Expression> action) {
+    for (Reduction reduction : group.reductions().values()) {
+      List<Aggregate> parts = partsOf(reduction);
+      for (Aggregate part : parts) {
+        if (part.function() != Aggregate.Function.COUNT
+            && part.input() != null
+            && part.input().equals(parts.getFirst().input())) {
+          action.accept(part, inlined(reduction.inputs().getFirst()));
+        }
+      }
+    }
   }
 
   public TableSchema table() {
     return table.schema();
   }
 
-  public RollupQuery query() {
+  /** With {@code flagsMarkers}, the flags of {@link StoredMarkers} follow the query's own parts. */
+  public RollupQuery query(boolean flagsMarkers) {
     List<Expression> periods =
         group.keys().values().stream()
             .map(this::inlined)
@@ -98,11 +136,17 @@ public final class RollupShape {
         || !isStartOfPeriod(periods.getFirst())) {
       throw needsBucket();
     }
+    Set<Aggregate> parts = new LinkedHashSet<>(parts());
+    StoredMarkers markers = markers(grain);
+    if (flagsMarkers && markers != null) {
+      forEachNullablePart(
+          (_, input) -> Stream.ofNullable(markers.flagOf(input)).forEach(parts::add));
+    }
     return new RollupQuery(
         new Expression.Bucket(stored(table.time()), grain.width(), grain.origin()),
         table.inSchema(periods.getFirst()),
         Expressions.all(Expressions.map(conditions, table::inSchema)),
-        parts());
+        List.copyOf(parts));
   }
 
   /** The start may be an instant, or a date or a reading of the clock in some zone. */
@@ -159,7 +203,7 @@ public final class RollupShape {
   private final class Reading {
     private final ColumnIds ids;
     private final Node.Table buckets;
-    private final Map<Aggregate, Expression> columns = new HashMap<>();
+    private final Map<Aggregate, Column> columns = new HashMap<>();
     private final Map<Column, Expression> keys;
     private final Map<Reduction, Column> totals = new LinkedHashMap<>();
 
@@ -174,26 +218,36 @@ public final class RollupShape {
       if (!parts.stream()
           .map(Aggregate::function)
           .toList()
-          .equals(query.aggregates().stream().map(Aggregate::function).toList())) {
+          .equals(
+              query.aggregates().stream().limit(parts.size()).map(Aggregate::function).toList())) {
         throw new TallowException(
             ErrorCode.CORRUPT,
             "materialized view \"" + rollup.name() + "\" does not store what its query needs");
       }
-      List<Expression> markers = Expressions.map(ids.markersOf(table), table::inSchema);
-      for (int i = 0; i < parts.size(); i++) {
-        Aggregate part = parts.get(i);
+      for (int i = 0; i < query.aggregates().size(); i++) {
         Column stored = query.column(rollup.contents(), i);
-        Column column = new Column(table.firstId() + stored.id(), stored.type());
-        columns.put(part, column);
-        if (part.function() != Aggregate.Function.COUNT
-            && markers.stream().anyMatch(each -> each.equals(part.input()))) {
-          ids.noteMarkers(column);
-        }
+        columns.putIfAbsent(
+            (i < parts.size() ? parts : query.aggregates()).get(i), table.column(stored));
       }
+      noteMarkers(query.bucket());
       keys =
           Nodes.mapValues(
               group.keys(),
               key -> stored(key).equals(query.bucket()) ? table.time() : inlined(key));
+    }
+
+    private void noteMarkers(Expression.Bucket bucket) {
+      StoredMarkers markers = markers(bucket);
+      if (markers == null) {
+        return;
+      }
+      Map<Column, Expression> tests = new LinkedHashMap<>();
+      forEachNullablePart((part, input) -> {
+        Column column = requireNonNull(columns.get(part));
+        tests.merge(column, markers.testOf(column, input, columns::get), StoredMarkers::agreed);
+      });
+      tests.values().removeIf(Expression.Constant.FALSE::equals);
+      tests.forEach(ids::noteMarkers);
     }
 
     /** If the keys tell all series and buckets apart, each stored row is one of the view's. */
@@ -206,7 +260,9 @@ public final class RollupShape {
           .forEach((column, reduction) -> {
             Aggregate aggregate = ((Reduction.Plain) reduction).toAggregate();
             List<Expression> parts =
-                partsOf(reduction).stream().map(part -> requireNonNull(columns.get(part))).toList();
+                partsOf(reduction).stream()
+                    .<Expression>map(part -> requireNonNull(columns.get(part)))
+                    .toList();
             values.put(
                 column,
                 isOneToOne
@@ -261,9 +317,12 @@ public final class RollupShape {
             Operation.SUBTRACT,
             converted(count, ValueType.BIGINT),
             integer(aggregate.function() == Aggregate.Function.VAR_SAMP ? 1 : 0));
+    // A test of the count alone would hide that the null comes from a stale marker.
     return Expressions.onlyIf(
-        Expressions.test(Operation.GREATER, freedom, integer(0)),
-        arithmetic(Operation.DIVIDE, squares, freedom));
+        Expressions.isPresent(squares),
+        Expressions.onlyIf(
+            Expressions.test(Operation.GREATER, freedom, integer(0)),
+            arithmetic(Operation.DIVIDE, squares, freedom)));
   }
 
   private static Expression arithmetic(Operation operation, Expression left, Expression right) {

@@ -2,6 +2,9 @@ package io.tallow.sql.weighted;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Operation;
+import io.tallow.sql.plan.Expressions;
 
 /** The shapes that time-weighted aggregates refuse, each with what to write instead. */
 enum Refusal {
@@ -42,6 +45,9 @@ enum Refusal {
   UNCLEAR_MARKERS(
       "cannot tell whose stale markers count in a CASE that tests the value before it leaves series"
           + " out: pick the series first, as with FILTER"),
+  UNCLEAR_BUCKET(
+      "cannot tell whether a NULL of this materialized view is a stale marker: read the table, or"
+          + " make the view again at cluster version 7, with FILTER to pick its series"),
   NO_END("would hold a value past rows that may be left out: end the range, as with time < now()"),
   UNEVEN_UNION(
       "cannot follow a UNION whose branches have different ranges: write the range outside the"
@@ -59,6 +65,11 @@ enum Refusal {
 
   TallowException error() {
     return new TallowException(ErrorCode.NOT_SUPPORTED, "a time-weighted aggregate " + text);
+  }
+
+  /** A condition that fails if a row needs it. */
+  Expression asTest() {
+    return Expressions.test(Operation.IS_NULL, Expressions.failing(error()));
   }
 
   void throwIf(boolean applies) {

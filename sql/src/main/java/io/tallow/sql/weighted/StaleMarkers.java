@@ -9,6 +9,7 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Frame;
 import io.tallow.model.scan.Span;
 import io.tallow.model.scan.WindowFunction;
 import io.tallow.sql.plan.ColumnIds;
@@ -27,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets Prometheus's stale markers end a series. A marker is stored as a null in a table whose only
@@ -50,6 +52,11 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
   /** These can have a value though an operand is null. */
   private static final Set<Operation> CHOICES =
       EnumSet.of(Operation.COALESCE, Operation.GREATEST, Operation.LEAST);
+
+  private static final Constant FILTER = Constant.of("FILTER");
+
+  /** Stands for whether a marker's series has given a value, which its own row does not say. */
+  private static final Expression UNCLEAR = Refusal.UNCLEAR_MARKERS.asTest();
 
   /**
    * Rows that show their markers.
@@ -108,11 +115,16 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
         Expression result = parts.get(i + 1);
         test = Expressions.test(Operation.CASE, when, testOf(result, true), test);
         if (canMark(when) && !isNothing(result)) {
-          Refusal.UNCLEAR_MARKERS.throwIf(
+          Expression ofWhen = testOf(when, true);
+          boolean isUnclear =
               !canMark(result)
                   && !readsOthers(when)
-                  && leavesSeriesOut(parts.subList(i + 2, parts.size())));
-          test = any(List.of(testOf(when, true), test));
+                  && leavesSeriesOut(parts.subList(i + 2, parts.size()));
+          test =
+              isUnclear
+                  ? Expressions.test(
+                      Operation.CASE, test, Constant.TRUE, ofWhen, UNCLEAR, Constant.FALSE)
+                  : any(List.of(ofWhen, test));
         }
       }
       return test;
@@ -158,30 +170,39 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
 
   /**
    * The condition of a FILTER over some rows. It drops a marker that fails it, as WHERE does, while
-   * a CASE computes a marker from one. So each part that may read a marker is made true or false.
+   * a CASE computes a marker from one. Both are bound alike, so each part that may read a marker
+   * gets a label, which no statement can write.
    */
   public static Expression asFilter(Expression condition, Node rows, ColumnIds ids) {
-    List<Expression> parts = Expressions.conjuncts(condition);
-    List<Expression> decided =
-        Expressions.map(
-            parts,
-            each -> mayRead(each, rows, ids) ? Expressions.orElse(each, Constant.FALSE) : each);
-    return decided.equals(parts) ? condition : requireNonNull(Expressions.all(decided));
+    if (condition instanceof Call call && call.operation() == Operation.AND) {
+      return call.mapChildren(each -> asFilter(each, rows, ids));
+    }
+    return mayRead(condition, rows, ids)
+        ? Expressions.test(Operation.LABEL, condition, FILTER)
+        : condition;
+  }
+
+  /** A value without the labels of {@link #asFilter}, as a rollup stores it. */
+  public static Expression unlabelled(Expression value) {
+    return isFilter(value)
+        ? value.children().getFirst()
+        : value.mapChildren(StaleMarkers::unlabelled);
   }
 
   private static boolean isFilter(Expression condition) {
     return condition instanceof Call call
-        && call.operation() == Operation.COALESCE
-        && call.arguments().getLast().equals(Constant.FALSE);
+        && call.operation() == Operation.LABEL
+        && call.argument(1).equals(FILTER);
   }
 
-  /** A shared WITH query does not show its tables yet. */
+  /** A shared WITH query does not show its tables yet, and a subquery is not joined yet. */
   private static boolean mayRead(Expression value, Node rows, ColumnIds ids) {
     if (!Nodes.any(rows, step -> !mayBeMarkers(step, ids).isEmpty())) {
       return false;
     }
     Set<Column> sources = Nodes.withSources(Expressions.columns(List.of(value)), rows);
-    return Nodes.any(rows, step -> mayBeMarkers(step, ids).stream().anyMatch(sources::contains));
+    return Expressions.reads(value, Nodes.of(rows).negate())
+        || Nodes.any(rows, step -> mayBeMarkers(step, ids).stream().anyMatch(sources::contains));
   }
 
   private static List<Column> mayBeMarkers(Node step, ColumnIds ids) {
@@ -191,6 +212,12 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
           .toList();
     }
     return step instanceof Node.Table table ? ids.markersOf(table) : List.of();
+  }
+
+  /** The condition that a table's row is a marker to an aggregate. Null if the row does not say. */
+  static @Nullable Expression testInGroup(Expression input, Node.Table table, Column value) {
+    Expression test = new Marked(table, Map.of(value, isNull(value))).testOf(input, true);
+    return Expressions.contains(test, UNCLEAR) ? null : test;
   }
 
   /** Takes a group or a window that has time-weighted aggregates. */
@@ -267,11 +294,12 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
     Map<Column, Expression> tests = new HashMap<>();
     for (Column value : table.schema().hasTime() ? ids.markersOf(table) : List.<Column>of()) {
       Expression hasRow = Expressions.isPresent(table.time());
+      Expression test = ids.markerTest(value);
       tests.put(
           value,
           times.contains(table.time())
-              ? isNull(value)
-              : Expressions.test(Operation.AND, isNull(value), hasRow));
+              ? test
+              : Expressions.test(Operation.CASE, hasRow, test, Constant.FALSE));
     }
     return new Marked(table, tests);
   }
@@ -292,13 +320,14 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
     sources.values().removeIf(source -> !inner.canMark(source));
     Map<Column, WindowCall> calls = new LinkedHashMap<>(window.calls());
     Map<Column, Expression> tests = new HashMap<>(inner.tests);
+    var earlier = new EarlierSamples(inner);
     sources.forEach((column, source) -> {
-      WindowCall call = overTest(requireNonNull(calls.get(column)), inner.testOf(source, mixes));
+      WindowCall call = overTest(requireNonNull(calls.get(column)), earlier.testOf(source, mixes));
       Column hasMarker = ids.columnFor(call, ValueType.BOOLEAN, calls);
       tests.put(column, Expressions.test(Operation.AND, hasMarker, isNull(column)));
     });
     return new Marked(
-        new Node.Window(inner.rows, window.partition(), window.order(), calls), tests);
+        new Node.Window(earlier.rows, window.partition(), window.order(), calls), tests);
   }
 
   /** Whether a test holds in any of the rows that a call takes. */
@@ -368,9 +397,10 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
     sources.values().removeIf(source -> !inner.canMark(source));
     Map<Column, Reduction> reductions = new LinkedHashMap<>(group.reductions());
     Map<Column, Expression> tests = new HashMap<>();
+    var earlier = new EarlierSamples(inner);
     for (var each : sources.entrySet()) {
       Column column = each.getKey();
-      Expression test = inner.testOf(each.getValue(), mixes);
+      Expression test = earlier.testOf(each.getValue(), mixes);
       Reduction reduction = reductions.get(column);
       boolean keepsNulls =
           reduction == null
@@ -390,7 +420,7 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
                 : Expressions.test(Operation.AND, hasMarker, isNull(column)));
       }
     }
-    return new Marked(group.with(inner.rows, group.keys(), reductions), tests);
+    return new Marked(group.with(earlier.rows, group.keys(), reductions), tests);
   }
 
   private Marked ofUnion(Node.Union union, List<Column> wanted, boolean isMixed) {
@@ -400,15 +430,16 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
     for (Projection branch : union.branches()) {
       Map<Column, Expression> values = branch.named(union.columns());
       Marked inner = mark(branch.input(), among(values, wanted).values(), isMixed);
-      inputs.add(inner.rows);
+      var earlier = new EarlierSamples(inner);
       values.forEach((column, value) -> {
         outputs.computeIfAbsent(column, _ -> new ArrayList<>()).add(value);
         if (wanted.contains(column)) {
           ofBranches
               .computeIfAbsent(column, _ -> new ArrayList<>())
-              .add(inner.testOf(value, isMixed));
+              .add(earlier.testOf(value, isMixed));
         }
       });
+      inputs.add(earlier.rows);
     }
     Map<Column, Expression> tests = new HashMap<>();
     ofBranches.forEach((column, each) -> {
@@ -419,6 +450,60 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
       }
     });
     return new Marked(Node.Union.of(inputs, outputs), tests);
+  }
+
+  /**
+   * Settles {@link #UNCLEAR}: such a marker counts if its series has given a value since its marker
+   * before. That takes a window over each whole series, so only these values pay for it.
+   */
+  private final class EarlierSamples {
+    private final Marked marked;
+    private Node rows;
+
+    EarlierSamples(Marked marked) {
+      this.marked = marked;
+      rows = marked.rows;
+    }
+
+    Expression testOf(Expression value, boolean isMixed) {
+      Expression test = marked.testOf(value, isMixed);
+      if (!Expressions.contains(test, UNCLEAR)) {
+        return test;
+      }
+      List<Column> own = times.stream().filter(Nodes.of(rows)).toList();
+      if (own.size() != 1) {
+        return test;
+      }
+      Projection series = new SeriesOfRows(ids).find(rows, own.getFirst(), List.of(), _ -> true);
+      Constant none = Constant.nullOf(ValueType.BOOLEAN);
+      Expression gives =
+          Expressions.test(
+              Operation.CASE,
+              Expressions.isPresent(value),
+              Constant.TRUE,
+              settled(test, Constant.TRUE),
+              Constant.FALSE,
+              none);
+      var latest =
+          new WindowCall(
+              WindowFunction.Kind.LAG,
+              List.of(gives, Constant.of(ValueType.BIGINT, 1), none),
+              true,
+              null,
+              Frame.ALL);
+      Column hasGiven = ids.next(ValueType.BOOLEAN);
+      rows =
+          new Node.Window(
+              series.input(),
+              series.outputs(),
+              Expressions.ascending(own),
+              Map.of(hasGiven, latest));
+      return settled(test, hasGiven);
+    }
+
+    private static Expression settled(Expression test, Expression answer) {
+      return test.equals(UNCLEAR) ? answer : test.mapChildren(each -> settled(each, answer));
+    }
   }
 
   private static <T> Map<Column, T> among(Map<Column, T> values, List<Column> wanted) {

@@ -57,6 +57,11 @@ final class TimeTests {
         });
   }
 
+  /** Whether an operation has a value whenever its operands have. */
+  static boolean isTotal(Operation operation) {
+    return TOTAL.contains(operation);
+  }
+
   static boolean isMoment(Expression value) {
     return value.type().isTimestamp() || value.type() == ValueType.DATE;
   }

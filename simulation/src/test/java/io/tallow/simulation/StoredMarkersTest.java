@@ -1,0 +1,174 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.version.VersionRange;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A time-weighted aggregate of a materialized view sees the stale markers that its query has. */
+final class StoredMarkersTest extends SqlStage {
+  private static final VersionRange THIS = VersionRange.OF_THIS_BUILD;
+  private static final VersionRange LAST = new VersionRange(THIS.oldest(), 6);
+
+  /** Their nulls say why they are null. */
+  private static final List<String> CLEAR =
+      List.of(
+          "avg(value)",
+          "avg(value * 8)",
+          "sum(abs(value) / length(name))",
+          "max(value) - min(value * 2)",
+          "last(value + 1, time)",
+          "stddev(value * 2)",
+          "var_pop(value)",
+          "bool_or(value > 2)::int",
+          "max(value::int)",
+          "sum(value::numeric)",
+          "min(value::real)",
+          "count(value * 2)",
+          "avg(coalesce(value, 1))",
+          "max(greatest(value, nullif(length(name), 1)))",
+          "sum(value) FILTER (WHERE name = 'a')",
+          "sum(value * 2) FILTER (WHERE name <> 'a')",
+          "avg(value) FILTER (WHERE value > 2)",
+          "avg(value) FILTER (WHERE name = 'a' AND value < 7)",
+          "avg(value) FILTER (WHERE extract(second FROM time) < 43 AND value < 7)",
+          "avg(value) FILTER (WHERE extract(minute FROM time) = 0)",
+          "sum(value * CASE name WHEN 'a' THEN 1 END)",
+          "max(CASE WHEN value > 2 THEN 1 ELSE 0 END)",
+          "max(CASE WHEN name = 'a' THEN value WHEN name = 'bb' THEN -value END)",
+          "avg(nullif(value, 7)) + 0 * count(value)",
+          "avg(avg(value * 2)) FILTER (WHERE avg(value * 2) > 0) OVER (PARTITION BY min(time))");
+
+  /** They can be null for a sample too, or leave out a part of a bucket. */
+  private static final List<String> UNCLEAR =
+      List.of(
+          "avg(nullif(value, 7))",
+          "max(CASE WHEN value < 7 THEN value END)",
+          "avg(value) FILTER (WHERE value IS NULL OR value < 7)",
+          "avg(value) FILTER (WHERE extract(second FROM time) < 27)");
+
+  private static final String TABLE =
+      "CREATE TABLE %s (time TIMESTAMPTZ, name TEXT, value DOUBLE PRECISION, PRIMARY KEY (name, time))";
+  private static final String HELD = "integral(kw, time, INTERVAL '1 s', 'locf')";
+  private static final String RANGE =
+      " WHERE time >= to_timestamp(%d) AND time < to_timestamp(100)";
+  private static final List<String> QUERIES =
+      List.of(
+          "SELECT " + HELD + " FROM SOURCE" + RANGE.formatted(0),
+          "SELECT " + HELD + " FROM SOURCE" + RANGE.formatted(42),
+          "SELECT " + HELD + " FILTER (WHERE kw IS NOT NULL) FROM SOURCE" + RANGE.formatted(0),
+          "WITH w AS (SELECT time, sum(kw) AS kw FROM SOURCE GROUP BY 1) SELECT "
+              + HELD
+              + " FROM (SELECT * FROM w UNION SELECT * FROM w) u"
+              + RANGE.formatted(0));
+
+  StoredMarkersTest() {
+    super(
+        new Stage(
+            1, null, cluster -> cluster.machines().forEach(each -> cluster.install(each, LAST))));
+    run(
+        TABLE.formatted("m"),
+        """
+        INSERT INTO m SELECT to_timestamp(s), name, v FROM (VALUES
+          (0, 'a', 2), (1, 'a', 3), (10, 'a', 7), (11, 'a', 7), (25, 'a', NULL), (60, 'a', 2),
+          (61, 'a', 5), (75, 'a', NULL), (0, 'bb', 4), (2, 'bb', 1), (18, 'bb', NULL),
+          (40, 'bb', 3), (41, 'bb', 4), (48, 'bb', NULL), (90, 'bb', 7), (91, 'bb', 7)) r (s, name, v)
+        """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GROUP BY 1, name", "GROUP BY 1", "WHERE value < 9 GROUP BY 1, name"})
+  void aViewAnswersAsItsQueryDoes(String grouping) {
+    upgrade();
+    var softly = new SoftAssertions();
+    for (String value : all()) {
+      run("CREATE MATERIALIZED VIEW v AS " + query("m", value, grouping));
+      compare(softly, "v", value, grouping);
+      awaitUpkeep();
+      compare(softly, "v", value, grouping);
+      run("DROP MATERIALIZED VIEW v");
+    }
+    softly.assertAll();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GROUP BY 1, name", "GROUP BY 1", "WHERE value < 9 GROUP BY 1, name"})
+  void aViewWithoutFlagsAnswersLikewiseOrRefuses(String grouping) {
+    List<String> values = all();
+    for (int i = 0; i < values.size(); i++) {
+      run(
+          TABLE.formatted("m" + i),
+          "INSERT INTO m%d SELECT * FROM m".formatted(i),
+          "CREATE MATERIALIZED VIEW v%d AS %s"
+              .formatted(i, query("m" + i, values.get(i), grouping)));
+    }
+    upgrade();
+    var softly = new SoftAssertions();
+    for (int i = 0; i < values.size(); i++) {
+      if (i < CLEAR.size() || grouping.startsWith("WHERE")) {
+        compare(softly, "v" + i, values.get(i), grouping);
+      } else {
+        softly
+            .assertThat(errorOf(QUERIES.getFirst().replace("SOURCE", "v" + i)))
+            .as(values.get(i))
+            .contains("make the view again");
+        assertThat(count("v" + i)).isPositive();
+      }
+    }
+    softly.assertAll();
+  }
+
+  private static List<String> all() {
+    List<String> all = new ArrayList<>(CLEAR);
+    all.addAll(UNCLEAR);
+    return all;
+  }
+
+  private static String query(String table, String value, String grouping) {
+    return "SELECT time_bucket('5 s', time) AS time, %s AS kw%s FROM %s %s"
+        .formatted(value, grouping.endsWith("name") ? ", name" : "", table, grouping);
+  }
+
+  private void compare(SoftAssertions softly, String view, String value, String grouping) {
+    String query = query("m", value, grouping);
+    // Only a view can leave out samples by their time, so a table gets the others.
+    if (value.contains("extract")) {
+      run(
+          "DROP TABLE IF EXISTS kept",
+          TABLE.formatted("kept"),
+          "INSERT INTO kept SELECT * FROM m WHERE (" + value.substring(value.indexOf("extract")));
+      query = query("kept", "avg(value)", grouping);
+    }
+    for (String each : QUERIES) {
+      softly
+          .assertThat(answerOf(each.replace("SOURCE", view)))
+          .as("%s of %s", each, query)
+          .isEqualTo(rounded(rows(each.replace("SOURCE", "(" + query + ") q"))));
+    }
+  }
+
+  private String answerOf(String query) {
+    TextClient.Answer answer = client.decide(DATABASE, query);
+    return answer.error().isEmpty() ? rounded(answer.rows().rows()) : answer.error();
+  }
+
+  private static String rounded(List<List<Object>> rows) {
+    return "%.6f".formatted((Double) rows.getFirst().getFirst());
+  }
+
+  private void upgrade() {
+    for (Machine machine : stage.cluster.machines()) {
+      stage.cluster.restartAs(machine, THIS);
+      stage.world.runFor(Duration.ofSeconds(2));
+    }
+    stage.await(stage.ask(new AdminRequest.RaiseVersion(THIS.newest())));
+    stage.world.runFor(Duration.ofSeconds(2));
+  }
+}

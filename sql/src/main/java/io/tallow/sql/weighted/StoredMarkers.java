@@ -1,0 +1,167 @@
+package io.tallow.sql.weighted;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Call;
+import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells which of a rollup's nulls are stale markers. An aggregate of the bare {@code value} is null
+ * only in a bucket of markers. For any other, the rollup stores a <em>flag</em>: whether the bucket
+ * has a marker that the aggregate would count in a plain query.
+ *
+ * <p>A rollup from before cluster version 7 has no flags. Its other values mostly settle the
+ * question, and a bucket for which they do not is refused.
+ *
+ * @param value the table's column whose nulls are markers
+ * @param isEven whether an expression has one value in all rows of a series' bucket
+ */
+public record StoredMarkers(Node.Table table, Column value, Predicate<Expression> isEven) {
+  /** The flag for an aggregate of this input, or null if it needs none or can have none. */
+  public @Nullable Aggregate flagOf(Expression input) {
+    Expression counts = countsMarker(input);
+    if (input.equals(value) || counts == null || counts.equals(Constant.FALSE)) {
+      return null;
+    }
+    Expression isMarker = Expressions.test(Operation.IS_NULL, value);
+    return new Aggregate(Aggregate.Function.MAX, table.inSchema(both(isMarker, counts)), null);
+  }
+
+  /**
+   * The condition that a stored aggregate is a marker.
+   *
+   * @param stored gives the rollup's column for an aggregate, if it has one
+   */
+  public Expression testOf(
+      Column part, Expression input, Function<Aggregate, @Nullable Expression> stored) {
+    Expression isNull = Expressions.test(Operation.IS_NULL, part);
+    if (input.equals(value)) {
+      return isNull;
+    }
+    Aggregate flag = flagOf(input);
+    Expression flags = flag == null ? null : stored.apply(flag);
+    return both(isNull, flags != null ? flags : withoutFlag(input, stored));
+  }
+
+  /** For a stored aggregate that stands for two, which may count different markers. */
+  public static Expression agreed(Expression one, Expression other) {
+    return one.equals(other)
+        ? one
+        : Expressions.test(
+            Operation.CASE,
+            Expressions.test(Operation.NOT_EQUAL, one, other),
+            Refusal.UNCLEAR_BUCKET.asTest(),
+            one);
+  }
+
+  private Expression withoutFlag(
+      Expression input, Function<Aggregate, @Nullable Expression> stored) {
+    Expression counts = countsMarker(input);
+    Expression unknown = Refusal.UNCLEAR_BUCKET.asTest();
+    Expression samples =
+        stored.apply(new Aggregate(Aggregate.Function.COUNT, table.inSchema(value), null));
+    Expression rows =
+        requireNonNull(stored.apply(new Aggregate(Aggregate.Function.COUNT, null, null)));
+    Expression hasMarker =
+        samples == null ? null : Expressions.test(Operation.GREATER, rows, samples);
+    if (counts == null || !isEven.test(counts)) {
+      return hasMarker == null ? unknown : both(hasMarker, unknown);
+    }
+    return both(
+        counts,
+        hasMarker != null
+            ? hasMarker
+            : Expressions.test(Operation.CASE, keepsSamples(input), Constant.TRUE, unknown));
+  }
+
+  /** Whether a marker counts, by its tags and time. Null if those do not say. */
+  private @Nullable Expression countsMarker(Expression input) {
+    Expression test = StaleMarkers.testInGroup(input, table, value);
+    return test == null ? null : atMarker(test);
+  }
+
+  /** Whether a condition of WHERE lets no marker through. */
+  public boolean dropsAll(Expression condition) {
+    return isNever(atMarker(condition));
+  }
+
+  private Expression atMarker(Expression test) {
+    Expression known =
+        Expressions.replace(
+            StaleMarkers.unlabelled(test), Map.of(value, Constant.nullOf(value.type())));
+    return isNever(known) ? Constant.FALSE : known;
+  }
+
+  private static boolean isNever(Expression test) {
+    if (!(test instanceof Call call)) {
+      return test instanceof Constant && !test.equals(Constant.TRUE);
+    }
+    List<Expression> operands = call.arguments();
+    return switch (call.operation()) {
+      case AND -> operands.stream().anyMatch(StoredMarkers::isNever);
+      case OR -> operands.stream().allMatch(StoredMarkers::isNever);
+      case CASE ->
+          operands.size() == 3
+              && (isNever(operands.get(0)) || isNever(operands.get(1)))
+              && isNever(operands.get(2));
+      default -> false;
+    };
+  }
+
+  /** A condition on the bucket under which every sample gives the input a value. */
+  private Expression keepsSamples(Expression input) {
+    if (isEven.test(input)) {
+      return Expressions.isPresent(input);
+    }
+    List<Expression> operands = input.children();
+    if (!(input instanceof Call call)) {
+      return Constant.TRUE;
+    }
+    return switch (call.operation()) {
+      case IS_NULL -> Constant.TRUE;
+      case COALESCE, GREATEST, LEAST ->
+          new Call(Operation.OR, Expressions.map(operands, this::keepsSamples), ValueType.BOOLEAN);
+      case CASE -> keepsSamplesInBranches(operands);
+      case AND, OR -> keepSamples(operands);
+      default -> TimeTests.isTotal(call.operation()) ? keepSamples(operands) : Constant.FALSE;
+    };
+  }
+
+  private Expression keepsSamplesInBranches(List<Expression> parts) {
+    Expression keeps = keepsSamples(parts.getLast());
+    for (int i = parts.size() - 3; i >= 0; i -= 2) {
+      Expression ofResult = keepsSamples(parts.get(i + 1));
+      keeps =
+          isEven.test(parts.get(i))
+              ? Expressions.test(Operation.CASE, parts.get(i), ofResult, keeps)
+              : both(ofResult, keeps);
+    }
+    return keeps;
+  }
+
+  private Expression keepSamples(List<Expression> operands) {
+    return requireNonNull(Expressions.all(Expressions.map(operands, this::keepsSamples)));
+  }
+
+  /** Never null, and the second is computed only where the first holds. */
+  private static Expression both(Expression first, Expression second) {
+    if (first.equals(Constant.FALSE) || second.equals(Constant.FALSE)) {
+      return Constant.FALSE;
+    }
+    return second.equals(Constant.TRUE)
+        ? first
+        : Expressions.test(Operation.CASE, first, second, Constant.FALSE);
+  }
+}

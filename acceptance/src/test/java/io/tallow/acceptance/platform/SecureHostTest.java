@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -75,6 +76,20 @@ class SecureHostTest {
         .destroyForcibly();
 
     assertThat(sql("SELECT power FROM kept")).contains("4711");
+  }
+
+  @Test
+  void aRunningNodesLogIsRotated() throws IOException {
+    Path log = folder.resolve("host/logs/coordinator-1.log");
+    assertThat(log).exists();
+    long pid = ClusterFile.read(folder.resolve("host")).node("coordinator-1").pid();
+
+    Files.writeString(log, "an old line\n".repeat(1_500_000), StandardOpenOption.APPEND);
+
+    Path old = Path.of(log + ".old");
+    Pause.until("the rotation", Duration.ofMinutes(1), () -> Files.size(log) < 16 << 20);
+    assertThat(Files.size(old)).isGreaterThan(16 << 20);
+    assertThat(ProcessHandle.of(pid)).isPresent();
   }
 
   @Test

@@ -113,6 +113,7 @@ public final class HostCommand implements Callable<Integer> {
       while (true) {
         Pause.sleep(CHECK_PERIOD);
         layout = restartStopped(layout);
+        layout.nodes().forEach(node -> NodeLog.rotateIfLarge(folder.log(node)));
       }
     }
   }

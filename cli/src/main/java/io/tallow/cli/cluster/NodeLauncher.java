@@ -10,9 +10,7 @@ import io.tallow.wire.Address;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,8 +20,6 @@ import java.util.stream.Stream;
 
 /** Starts a node as a process that outlives this one. */
 final class NodeLauncher {
-  private static final long MAX_LOG_BYTES = 16 << 20;
-
   /**
    * Starts a command in its own process group, where signals meant for its starter miss it. A
    * session would do that too, but Linux shares the processors equally among sessions, and a
@@ -47,9 +43,7 @@ final class NodeLauncher {
     List<String> command = new ArrayList<>(jvm);
     command.addAll(arguments(layout, node, folder));
 
-    if (log.toFile().length() > MAX_LOG_BYTES) {
-      Files.move(log, Path.of(log + ".old"), StandardCopyOption.REPLACE_EXISTING);
-    }
+    NodeLog.rotateIfLarge(log);
     List<String> detached = new ArrayList<>(List.of("bash", "-c", DETACH, log.toString()));
     int niceness = JvmSizing.niceness(layout, node.kind());
     if (niceness > 0) {

@@ -33,6 +33,12 @@ class CredentialsCommandTest {
   }
 
   @Test
+  void theRootOfANewFileSystemCountsAsEmpty() throws Exception {
+    Files.createDirectory(folder.resolve("lost+found"));
+    assertThat(run("--hosts=db1")).isZero();
+  }
+
+  @Test
   void theAuthorityAndTheMonitorOutlastARenewedCertificate() throws Exception {
     assertThat(run("--hosts=db1")).isZero();
     X509Certificate first = certificate("ca.crt");

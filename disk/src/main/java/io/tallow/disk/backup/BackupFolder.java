@@ -82,7 +82,7 @@ public record BackupFolder(Loop loop, String path) {
   public CompletableFuture<Done> claim(String backupId, String clusterId) {
     String mark = ownersMark(backupId);
     return run(store -> {
-      List<String> present = namesAtTop(store);
+      List<String> present = store.list("");
       boolean isNamed = present.contains(CLUSTER);
       for (String name : present) {
         boolean isOwn = OWN_NAME.matcher(name).matches() || isMark(store, name);
@@ -123,7 +123,7 @@ public record BackupFolder(Loop loop, String path) {
   CompletableFuture<Done> reserveFor(Set<String> own) {
     return run(store -> {
       store.create();
-      List<String> others = new ArrayList<>(namesAtTop(store));
+      List<String> others = new ArrayList<>(store.list(""));
       List<String> data = others.remove(DATA) ? store.list(DATA) : List.of();
       others.addAll(data);
       if (!others.isEmpty() && data.stream().noneMatch(own::contains)) {
@@ -132,11 +132,6 @@ public record BackupFolder(Loop loop, String path) {
       store.keepPrivate();
       return Done.DONE;
     });
-  }
-
-  /** The root of a new file system counts as empty. */
-  private static List<String> namesAtTop(Store store) throws IOException {
-    return store.list("").stream().filter(name -> !name.equals("lost+found")).toList();
   }
 
   /** Lets a backup add to those that are there. */

@@ -57,10 +57,12 @@ public final class FileVolume implements Volume {
     return Objects.requireNonNullElse(key, path);
   }
 
+  /** The root of a new file system counts as empty. */
   @Override
   public List<String> list(String folder) throws IOException {
     return children(resolve(folder)).stream()
         .map(child -> String.valueOf(child.getFileName()))
+        .filter(name -> !(folder.isEmpty() && name.equals("lost+found")))
         .sorted()
         .toList();
   }

@@ -22,14 +22,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs the scripts that show open bugs on real processes. Each exits with 1 while its bug shows,
- * with 0 if it does not, and with 2 if it lacks a program or a right. Whoever fixes a bug replaces
- * its script by an ordinary test.
+ * and with 0 if it does not. Any other end fails the test, which itself checks what all scripts
+ * need. Whoever fixes a bug replaces its script by an ordinary test.
  */
 @Tag("known")
 @Execution(ExecutionMode.CONCURRENT)
 class KnownIssuesTest {
   private static final Path SCRIPTS = Path.of("src/test/known-issues").toAbsolutePath();
   private static final int MOST_MINUTES = 5;
+  private static final String ISOLATE = "exec unshare --net --pid --mount-proc --kill-child";
+  private static final String CRASH = "(?m)Traceback|^(Syntax|Indentation|Tab)Error";
 
   static List<String> scripts() throws IOException {
     try (Stream<Path> files = Files.walk(SCRIPTS)) {
@@ -45,13 +47,18 @@ class KnownIssuesTest {
   @MethodSource("scripts")
   void thePromiseHolds(String script, @TempDir(cleanup = CleanupMode.ALWAYS) Path folder)
       throws Exception {
+    Process needs = new ProcessBuilder("sh", "-c", ISOLATE + " ip link set lo up").start();
+    assumeTrue(needs.waitFor() == 0, "it needs ip, unshare and root on Linux");
     Path output = folder.resolve("output.txt");
-    int status = run(script, folder, output);
+    Process process = start(script, folder, output);
+    boolean hasEnded = process.waitFor(MOST_MINUTES, TimeUnit.MINUTES);
+    int status = process.destroyForcibly().waitFor();
     String printed = new String(Files.readAllBytes(output), UTF_8);
     System.out.println(script + " exited with " + status + ":\n" + printed);
 
-    assertThat(printed).as("it crashed").doesNotContain("Traceback");
-    assumeFalse(status == 2, "this machine lacks something that it needs");
+    assertThat(hasEnded).as("it ended in time: %s", printed).isTrue();
+    // Python exits with 1 after these too.
+    assertThat(printed).as("it crashed").doesNotContainPattern(CRASH);
     boolean isRace = Files.readAllLines(SCRIPTS.resolve("races.txt")).contains(script);
     assumeFalse(status == 0 && isRace, "this run missed the race");
     // @ExpectedToFail does the same, but ignores parameterized tests.
@@ -60,27 +67,18 @@ class KnownIssuesTest {
   }
 
   /** In namespaces of its own, it meets no other test's ports, and its servers end with it. */
-  private static int run(String script, Path folder, Path output)
-      throws IOException, InterruptedException {
+  private static Process start(String script, Path folder, Path output) throws IOException {
     var command =
         new ProcessBuilder(
             "sh",
             "-c",
-            "exec unshare --net --pid --mount-proc --kill-child"
-                + " sh -c 'ip link set lo up || exit 2; \"$@\"; exit $?' - \"$@\"",
+            ISOLATE + " sh -c 'ip link set lo up || exit 2; \"$@\"; exit $?' - \"$@\"",
             "-",
             SCRIPTS.resolve(script).toString(),
             System.getProperty("tallow.launcher"),
             "25000");
-    assumeTrue(
-        new ProcessBuilder("sh", "-c", "unshare --net true").start().waitFor() == 0,
-        "it needs root on Linux");
     command.environment().put("TMPDIR", folder.toString());
     command.environment().put("PYTHONDONTWRITEBYTECODE", "1");
-    Process process = command.redirectErrorStream(true).redirectOutput(output.toFile()).start();
-    if (!process.waitFor(MOST_MINUTES, TimeUnit.MINUTES)) {
-      process.destroyForcibly();
-    }
-    return process.waitFor();
+    return command.redirectErrorStream(true).redirectOutput(output.toFile()).start();
   }
 }

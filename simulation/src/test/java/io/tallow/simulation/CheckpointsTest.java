@@ -72,6 +72,18 @@ final class CheckpointsTest extends SqlStage {
     assertThat(inCopy(SUMS + "v")).isEqualTo("[[100, 5050]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(classes = {RegionRequest.FindLogEnd.class, RegionRequest.Rebuild.class})
+  void rowsThatMoveToAnotherTableMeanwhileAreWhereTheyWere(Class<? extends Request<?>> request) {
+    run(tableWithTtl("none").replace("TABLE t", "TABLE older"), tableWithTtl("none"), days(1, 100));
+    beginAndHold(request);
+    run("INSERT INTO older SELECT * FROM t", "TRUNCATE t");
+
+    finishAndRestore(null);
+    assertThat(inCopy(SUMS + "t")).isEqualTo("[[100, 5050]]");
+    assertThat(inCopy("SELECT count(*) FROM older")).isEqualTo("[[0]]");
+  }
+
   @Test
   void itNamesItsMomentAndHoldsExactlyTheRowsThatWereLiveThen() {
     run(tableWithTtl("20 seconds"), "INSERT INTO t VALUES (now(), 'a', 1)");

@@ -58,7 +58,8 @@ class JournalReadingTest {
       List<LogRecord> second = List.of(record(1, size), record(2, size));
       Location ofFirst = append(file, 1, 0, first);
       Location ofSecond = append(file, 2, 0, second);
-      Location ofLone = append(file, 1, 1, List.of(record(1, size)));
+      // Long enough to overwrite both records, if the reader kept them in its buffer.
+      Location ofLone = append(file, 1, 1, List.of(record(1, 3 * size + 100)));
       var reader = new RecordReader(LongSet.of(1, 2));
 
       assertThat(reader.payloads(1, 0, ofFirst, 1, 1)).containsExactly(first.get(0).payload());

@@ -131,7 +131,9 @@ public final class StandInCoordinator {
                 : old.columns());
     for (ColumnDefinition column : change.columns()) {
       if (old == null || old.column(column.name()) == null) {
-        columns.add(new Column(columns.size(), column.name(), column.type(), column.role()));
+        columns.add(
+            new Column(
+                columns.size(), column.name(), column.type(), column.role(), column.declared()));
       }
     }
     if (columns.size() > MAX_COLUMNS) {

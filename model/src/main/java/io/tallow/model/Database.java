@@ -52,6 +52,13 @@ public record Database(long id, String name, Options options, @Since(7) boolean 
           && statementTimeoutNanos == other.statementTimeoutNanos;
     }
 
+    /** The latest time that a row may have. */
+    public long latestTime(long nowNanos) {
+      return maxFutureNanos == 0 || maxFutureNanos > Long.MAX_VALUE - nowNanos
+          ? Long.MAX_VALUE
+          : nowNanos + maxFutureNanos;
+    }
+
     public Duration undropWindow() {
       return undropWindowNanos == null ? Duration.ofHours(1) : Duration.ofNanos(undropWindowNanos);
     }

@@ -162,6 +162,9 @@ public final class LineEncoder implements LineParser.Sink {
         throw inexact(binding, name, held);
       }
     }
+    if (!binding.table.mayWant(binding.missing, () -> knownPartOf(line, binding), line.time())) {
+      return;
+    }
     row.clear();
     long hash = 0;
     boolean hasTags = binding.missing.getFirst().role() != ColumnRole.TAG;
@@ -181,6 +184,23 @@ public final class LineEncoder implements LineParser.Sink {
             binding.table.want(binding.missing);
           }
         });
+  }
+
+  private RowBuilder knownPartOf(Line line, Binding binding) {
+    row.clear();
+    for (int slot = 0; slot < line.count(); slot++) {
+      ColumnRole role = slot < line.tagCount() ? ColumnRole.TAG : ColumnRole.FIELD;
+      if (find(binding, line.name(slot), role, line.type(slot)) == null) {
+        continue;
+      }
+      if (role == ColumnRole.TAG) {
+        row.tag(
+            binding.ids[slot], line.textBytes(slot), line.textOffset(slot), line.textLength(slot));
+      } else {
+        addField(line, slot, binding);
+      }
+    }
+    return row;
   }
 
   private static BadLine inexact(Binding binding, String field, ColumnType held) {

@@ -34,6 +34,17 @@ import org.jspecify.annotations.Nullable;
 final class PartialRows {
   private static final int BYTES_PER_ROW = 256;
 
+  /**
+   * Whether the table has all of a row's columns. A row that lacks some is judged by its others,
+   * and made by a later attempt. That attempt also judges anew the lines that correct it.
+   */
+  enum Stand {
+    COMPLETE,
+    LACKS_FIELD,
+    /** No stored row has that tag, so the row is new. */
+    LACKS_TAG
+  }
+
   private static final class OfTable {
     final TableView table;
     final Set<RowLookup.Key> unknown = new LinkedHashSet<>();
@@ -56,9 +67,11 @@ final class PartialRows {
 
   private final Map<Long, OfTable> byTable = new LinkedHashMap<>();
   private final @Nullable Reservation memory;
+  private final long nowNanos;
 
-  PartialRows(@Nullable Reservation memory) {
+  PartialRows(@Nullable Reservation memory, long nowNanos) {
     this.memory = memory;
+    this.nowNanos = Precision.MICROSECONDS.truncate(nowNanos);
   }
 
   void beginAttempt() {
@@ -67,10 +80,11 @@ final class PartialRows {
 
   /** Completes a row. Returns false if it must first be looked up, and throws if it is bad. */
   boolean admit(
-      TablePlan plan, TableView table, RowRules rules, RowBuilder row, long time, long nowNanos) {
-    String fault = rules.faultOf(row);
-    if (fault != null) {
-      throw plan.refuse(fault);
+      TablePlan plan, TableView table, RowRules rules, RowBuilder row, long time, Stand stand) {
+    refuseFor(plan, rules.faultOf(row));
+    if (stand == Stand.LACKS_TAG) {
+      refuseFor(plan, rules.completeNew(row, nowNanos));
+      return true;
     }
     boolean isPartial = rules.isPartial(row);
     TableSchema schema = table.schema();
@@ -91,13 +105,18 @@ final class PartialRows {
       return !isPartial;
     }
     if (!isStored && !known.made.contains(key)) {
-      fault = rules.completeNew(row, Precision.MICROSECONDS.truncate(nowNanos));
-      if (fault != null) {
-        throw plan.refuse(fault);
+      refuseFor(plan, rules.completeNew(row, nowNanos));
+      if (stand == Stand.COMPLETE) {
+        known.made.add(key);
       }
-      known.made.add(key);
     }
     return true;
+  }
+
+  private static void refuseFor(TablePlan plan, @Nullable String fault) {
+    if (fault != null) {
+      throw plan.refuse(fault);
+    }
   }
 
   boolean hasUnknown() {

@@ -198,7 +198,7 @@ public final class SampleEncoder {
       missing.add(new ColumnDefinition(VALUE, ColumnType.DOUBLE, ColumnRole.FIELD));
     }
     if (field == null || !missing.isEmpty()) {
-      ask(table, missing);
+      ask(table, missing, field);
       TagCensus census = table.census();
       if (census != null) {
         labels.forEach((name, value) -> census.add(name, value.hashCode()));
@@ -210,9 +210,21 @@ public final class SampleEncoder {
   }
 
   /** Asks for the columns that a series lacks, unless it would be refused once they are there. */
-  private void ask(TablePlan table, List<ColumnDefinition> missing) {
-    if (IntStream.range(0, sampleCount).noneMatch(i -> table.isInRange(samples[2 * i]))) {
+  private void ask(TablePlan table, List<ColumnDefinition> missing, @Nullable Column field) {
+    int[] inRange =
+        IntStream.range(0, sampleCount).filter(i -> table.isInRange(samples[2 * i])).toArray();
+    if (inRange.length == 0) {
       throw table.refuseTime(samples[0]);
+    }
+    // Any other refusal ends the series, so its first row decides.
+    for (int i : inRange) {
+      if (makesRow(i, field)) {
+        var _ = table.admits(samples[2 * i]);
+        if (!table.mayWant(missing, () -> rowOf(i, field), samples[2 * i])) {
+          return;
+        }
+        break;
+      }
     }
     long hash =
         labels.entrySet().stream()
@@ -224,24 +236,33 @@ public final class SampleEncoder {
 
   /** A sample whose time is refused is reported, but does not cost the series its other samples. */
   private void appendSamples(TablePlan table, Column field) {
-    // A default in a marker's row would pass for a sample.
-    boolean takesNull = !field.declaration().notNull() && field.declaration().byDefault() == null;
     int refused = -1;
     for (int i = 0; i < sampleCount; i++) {
       long time = samples[2 * i];
-      long bits = samples[2 * i + 1];
       if (!table.isInRange(time)) {
         refused = i;
-      } else if ((bits != STALE_MARKER || takesNull) && table.admits(time)) {
-        row.clearFields();
-        if (bits != STALE_MARKER) {
-          row.doubleField(field.id(), Double.longBitsToDouble(bits));
-        }
-        table.append(row, time);
+      } else if (makesRow(i, field) && table.admits(time)) {
+        table.append(rowOf(i, field), time);
       }
     }
     if (refused >= 0) {
       throw table.refuseTime(samples[2 * refused]);
     }
+  }
+
+  /** A default in a marker's row would pass for a sample. */
+  private boolean makesRow(int sample, @Nullable Column field) {
+    return samples[2 * sample + 1] != STALE_MARKER
+        || field == null
+        || (!field.declaration().notNull() && field.declaration().byDefault() == null);
+  }
+
+  private RowBuilder rowOf(int sample, @Nullable Column field) {
+    long bits = samples[2 * sample + 1];
+    row.clearFields();
+    if (field != null && bits != STALE_MARKER) {
+      row.doubleField(field.id(), Double.longBitsToDouble(bits));
+    }
+    return row;
   }
 }

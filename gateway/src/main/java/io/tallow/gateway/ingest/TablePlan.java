@@ -3,6 +3,7 @@ package io.tallow.gateway.ingest;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.gateway.catalog.TableView;
+import io.tallow.gateway.ingest.PartialRows.Stand;
 import io.tallow.gateway.lineprotocol.BadLine;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.model.Column;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One table's part of a write: its batches, or else the columns that it still lacks. */
@@ -151,6 +153,26 @@ public final class TablePlan {
     incomplete = true;
   }
 
+  /**
+   * Holds a row that lacks columns to the table's declarations, so that a bad one makes none.
+   * Returns false if the row must first be looked up.
+   *
+   * @param known gives the row with the columns that the table has
+   */
+  boolean mayWant(List<ColumnDefinition> missing, Supplier<RowBuilder> known, long time) {
+    RowRules rules = table == null ? null : table.rules();
+    if (table == null || rules == null || plan.whyFixed(name) != null) {
+      return true;
+    }
+    Stand stand = missing.getFirst().role() == ColumnRole.TAG ? Stand.LACKS_TAG : Stand.LACKS_FIELD;
+    try {
+      return plan.partialRows().admit(this, table, rules, known.get(), time, stand);
+    } catch (BadLine bad) {
+      refusedUnknownName = true;
+      throw bad;
+    }
+  }
+
   /** The type that an earlier row has asked for, if any. */
   @Nullable ColumnType wantedType(String column) {
     ColumnDefinition definition = wanted.get(column);
@@ -232,7 +254,7 @@ public final class TablePlan {
   /** Adds a collector's row, all of whose columns were found, to the batch of its region. */
   public void append(RowBuilder row, long time) {
     RowRules rules = requireNonNull(table).rules();
-    if (rules == null || plan.partialRows().admit(this, table, rules, row, time, plan.nowNanos())) {
+    if (rules == null || plan.partialRows().admit(this, table, rules, row, time, Stand.COMPLETE)) {
       appendAsDeclared(row, time);
     }
   }

@@ -264,8 +264,7 @@ public final class WritePlan {
   }
 
   long latestTime() {
-    long ahead = database().options().maxFutureNanos();
-    return ahead == 0 || ahead > Long.MAX_VALUE - nowNanos ? Long.MAX_VALUE : nowNanos + ahead;
+    return database().options().latestTime(nowNanos);
   }
 
   void countRow(long time) {
@@ -340,7 +339,7 @@ public final class WritePlan {
   }
 
   PartialRows partialRows() {
-    partialRows = partialRows == null ? new PartialRows(memory) : partialRows;
+    partialRows = partialRows == null ? new PartialRows(memory, nowNanos) : partialRows;
     return partialRows;
   }
 

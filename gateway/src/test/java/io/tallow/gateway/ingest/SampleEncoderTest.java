@@ -9,8 +9,13 @@ import com.google.protobuf.UnknownFieldSet.Field;
 import io.tallow.gateway.SimulatedGateway;
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.model.Column;
+import io.tallow.model.ColumnDefinition;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
 import io.tallow.model.Database;
+import io.tallow.model.Declaration;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
 import io.tallow.wire.fair.Job;
 import java.util.ArrayList;
@@ -71,6 +76,22 @@ class SampleEncoderTest {
     assertThat(write("small", series(List.of("__name__", "up"), 1), stray).refusals().describe())
         .contains("series 2", "max_series");
     assertThat(cluster.coordinator.changes.toString()).doesNotContain("stray");
+  }
+
+  @Test
+  void aSeriesThatLacksARequiredFieldMakesNoColumn() {
+    var required =
+        new ColumnDefinition(
+            "power", ColumnType.DOUBLE, ColumnRole.FIELD, Declaration.NONE.withNotNull(true));
+    cluster.coordinator.ensure(new SchemaChange.EnsureTable("north", "m", List.of(required)));
+    cluster.probe();
+
+    WriteOutcome outcome = write(series(List.of("__name__", "m", "job", "farm"), 1));
+
+    assertThat(outcome.refusals().describe()).contains("NOT NULL");
+    assertThat(cluster.coordinator.table("m").columns())
+        .extracting(Column::name)
+        .containsExactly("time", "power");
   }
 
   @Test

@@ -23,12 +23,15 @@ final class AdmittedRows extends ForwardingRows {
   private final List<TableColumn> columns;
   private final int[] required;
   private final Predicate<Row> isTooLong;
+  private final boolean skipsTimes;
   private long start;
   private Instant oldest = Instant.MIN;
-  private boolean skipsExpired;
+  private WriteLimits limits = WriteLimits.NONE;
 
-  AdmittedRows(FileRows rows, Predicate<Row> isTooLong) {
+  /** {@code skipsTimes} leaves out the rows whose time the table refuses. */
+  AdmittedRows(FileRows rows, Predicate<Row> isTooLong, boolean skipsTimes) {
     super(rows);
+    this.skipsTimes = skipsTimes;
     this.isTooLong = isTooLong;
     columns = rows.shape().columns();
     int neverNull = rows.shape().time() == null ? rows.shape().tags().size() : 0;
@@ -38,13 +41,16 @@ final class AdmittedRows extends ForwardingRows {
             .toArray();
   }
 
-  /** Refuses the rows that are past a TTL at the server's time, or leaves them out. */
-  void expire(Duration ttl, Instant now, boolean skip) {
+  /** Holds the rows to a TTL, at the server's time. */
+  void expire(Duration ttl, Instant now) {
     start = System.nanoTime();
-    skipsExpired = skip;
     oldest =
         now.minus(ttl)
-            .plus(skip ? Collections.min(List.of(DELAY, ttl.dividedBy(10))) : Duration.ZERO);
+            .plus(skipsTimes ? Collections.min(List.of(DELAY, ttl.dividedBy(10))) : Duration.ZERO);
+  }
+
+  void keepWithin(WriteLimits ofTable) {
+    limits = ofTable;
   }
 
   @Override
@@ -53,21 +59,33 @@ final class AdmittedRows extends ForwardingRows {
     rows.forEach(
         preparation,
         batch -> {
-          Instant cut = skipsExpired ? oldest.plusNanos(System.nanoTime() - start) : oldest;
+          Instant cut = skipsTimes ? oldest.plusNanos(System.nanoTime() - start) : oldest;
           var admitted = new ArrayList<Prepared<T>>(batch.size());
           for (Prepared<T> entry : batch) {
-            if (!entry.row().time().isBefore(cut)) {
+            String fault = faultOf(entry.row().time(), cut);
+            if (fault == null) {
               check(entry);
               admitted.add(entry);
-            } else if (!skipsExpired) {
+            } else if (!skipsTimes) {
               throw refusal(
                   entry,
-                  entry.row().time()
-                      + " is past the table's TTL. --skip-bad-rows leaves such rows out");
+                  "%s %s. --skip-bad-rows leaves such rows out"
+                      .formatted(entry.row().time(), fault));
             }
           }
           taker.apply(admitted);
         });
+  }
+
+  private @Nullable String faultOf(Instant time, Instant oldestLive) {
+    if (time.isBefore(oldestLive)) {
+      return "is past the table's TTL";
+    } else if (time.isBefore(limits.closedBefore())) {
+      return "has expired before, so a materialized view could not count the row";
+    } else if (time.isAfter(limits.closedAfter())) {
+      return "is further ahead than the database's max_future";
+    }
+    return null;
   }
 
   private void check(Prepared<?> entry) throws TransferException {

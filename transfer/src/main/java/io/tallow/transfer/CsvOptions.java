@@ -134,7 +134,8 @@ final class CsvOptions {
 
   @Option(
       names = "--skip-bad-rows",
-      description = "Leave out rows past the TTL, and CSV rows with no time or a wrong length.")
+      description =
+          "Leave out rows whose time is refused, and CSV rows with no time or a wrong length.")
   boolean skipBadRows;
 
   /** For a new table. Only {@link ColumnKinds} set these. */

@@ -3,10 +3,8 @@ package io.tallow.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.tallow.client.Reply;
 import io.tallow.client.Sql;
 import io.tallow.client.TallowClient;
-import io.tallow.model.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,8 +66,14 @@ record TableImport(TallowClient client, String database, String table, Progress 
     var inserts = new InsertSender(client, database, file.shape());
     var writer = new LineWriter(file.shape());
     inserts.requireAbleGateway();
-    var rows = new AdmittedRows(file, row -> inserts.isTooLong(row) && writer.write(row).isEmpty());
-    expire(rows, existing, options);
+    var rows =
+        new AdmittedRows(
+            file,
+            row -> inserts.isTooLong(row) && writer.write(row).isEmpty(),
+            options.skipBadRows);
+    WriteLimits limits =
+        existing.isEmpty() ? WriteLimits.NONE : WriteLimits.of(client, database, table);
+    limitTimes(rows, existing, limits);
     if (options.merge || !rows.shape().hasKey()) {
       rows.forEach(row -> row, _ -> {}); // Reading a row checks its values.
     } else {
@@ -79,20 +83,24 @@ record TableImport(TallowClient client, String database, String table, Progress 
       createDatabaseIfMissing(client, database);
       progress.note(rows.shape().createStatement());
       client.execute(database, rows.shape().createStatement());
-      // Only now is the TTL known that the table takes from its database.
-      if (expire(rows, StoredTable.find(client, database, table), options)
+      // Only now are the limits known that the table takes from its database.
+      if (limitTimes(
+              rows,
+              StoredTable.find(client, database, table),
+              WriteLimits.of(client, database, table))
           && !options.skipBadRows) {
         rows.forEach(row -> row, _ -> {});
       }
     } else {
       requireKnownTags(existing.get().shape(), rows.shape());
       new ConstraintCheck(client, database, existing.get(), rows, options.merge, progress).run();
-      addMissingColumns(existing.get().shape(), rows.shape());
+      addMissingColumns(existing.get().shape(), rows.shape(), limits);
     }
     long sent = send(rows, writer, inserts);
     if (sent < rows.count()) {
       progress.note(
-          "left out %,d rows that are past the TTL, or about to be".formatted(rows.count() - sent));
+          "left out %,d rows that are past the TTL or about to be, or whose time is closed"
+              .formatted(rows.count() - sent));
     }
     if (rows.assumedUtc()) {
       progress.note("times without an offset were taken as UTC, since no --zone was given");
@@ -100,14 +108,15 @@ record TableImport(TallowClient client, String database, String table, Progress 
     return sent;
   }
 
-  /** Returns whether the table has a TTL. */
-  private boolean expire(AdmittedRows rows, Optional<StoredTable> stored, CsvOptions options)
+  /** Returns whether the table refuses any time. */
+  private boolean limitTimes(AdmittedRows rows, Optional<StoredTable> stored, WriteLimits limits)
       throws IOException {
+    rows.keepWithin(limits);
     Duration ttl = stored.map(StoredTable::ttl).orElse(Duration.ZERO);
     if (!ttl.isZero()) {
-      rows.expire(ttl, client.execute(database, "SELECT now()").time(0, 0), options.skipBadRows);
+      rows.expire(ttl, client.execute(database, "SELECT now()").time(0, 0));
     }
-    return !ttl.isZero();
+    return !ttl.isZero() || limits.closesTimes();
   }
 
   /** Asks first, because a token that may write to a database may not create it. */
@@ -128,13 +137,14 @@ record TableImport(TallowClient client, String database, String table, Progress 
     }
   }
 
-  private void addMissingColumns(TableShape existing, TableShape wanted) throws IOException {
+  private void addMissingColumns(TableShape existing, TableShape wanted, WriteLimits limits)
+      throws IOException {
     List<TableColumn> missing =
         wanted.fields().stream().filter(field -> existing.column(field.name()).isEmpty()).toList();
     if (missing.isEmpty()) {
       return;
     }
-    if (forbidsNewColumns()) {
+    if (!limits.takesNewFields()) {
       throw new TransferException(
           "the table has no column %s, and its database has auto_create = false; correct the name, or add the column first"
               .formatted(CsvHeader.list(missing.stream().map(TableColumn::name).toList())));
@@ -145,15 +155,6 @@ record TableImport(TallowClient client, String database, String table, Progress 
             .collect(joining(", ", "ALTER TABLE " + Sql.name(table) + " ", ""));
     progress.note(statement);
     client.execute(database, statement);
-  }
-
-  private boolean forbidsNewColumns() throws IOException {
-    String query =
-        "SELECT 1 FROM system.tables WHERE database = %s AND table_name = %s AND NOT auto_create"
-            .formatted(Sql.literal(database), Sql.literal(table));
-    Reply reply = TallowClient.retrying(() -> client.sql(database, query));
-    // Amid an upgrade, a gateway of 0.6.0 lacks that column.
-    return !reply.code().equals(ErrorCode.UNKNOWN_COLUMN.sqlState()) && reply.rows().size() > 0;
   }
 
   /** Returns the number of rows. */

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -193,6 +194,38 @@ class DeclaredTablesTest {
     assertThatThrownBy(() -> load(file, "brief")).hasMessageContainingAll("line 3", "TTL");
     assertThat(sql("SELECT * FROM brief").size()).isZero();
     assertThat(load(file, "brief", "--skip-bad-rows")).contains("imported 1 rows");
+  }
+
+  @Test
+  void rowsAtATimeThatAViewHasClosedAreLeftOutOnlyOnRequest() throws IOException {
+    sql("CREATE TABLE closed (time TIMESTAMPTZ PRIMARY KEY, x FLOAT8) WITH (ttl = '10 days')");
+    sql("CREATE MATERIALIZED VIEW sums AS SELECT time::date, sum(x) FROM closed GROUP BY 1");
+    sql("ALTER TABLE closed SET (ttl = '100 days')");
+    Path file = csv("time,x\n%s,1\n%s,2\n".formatted(inDays(-8), inDays(-40)));
+
+    assertThatThrownBy(() -> load(file, "closed")).hasMessageContaining("materialized view");
+    assertThat(sql("SELECT * FROM closed").size()).isZero();
+    assertThat(load(file, "closed", "--skip-bad-rows")).contains("imported 1 rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowsPastMaxFutureAreLeftOutOnlyOnRequest(boolean exists) throws IOException {
+    String database = "near_" + exists;
+    client.execute(null, "CREATE DATABASE " + database + " WITH (max_future = '2 days')");
+    if (exists) {
+      client.execute(database, "CREATE TABLE t (time TIMESTAMPTZ PRIMARY KEY, x FLOAT8)");
+    }
+    Path file = csv("time,x\n%s,1\n%s,2\n".formatted(inDays(1), inDays(3)));
+    String db = "--db=" + database;
+
+    assertThatThrownBy(() -> load(file, "t", db)).hasMessageContainingAll("line 3", "max_future");
+    assertThat(client.execute(database, "SELECT * FROM t").size()).isZero();
+    assertThat(load(file, "t", db, "--skip-bad-rows")).contains("imported 1 rows");
+  }
+
+  private static Instant inDays(int days) {
+    return Instant.now().plus(Duration.ofDays(days));
   }
 
   @ParameterizedTest
@@ -377,8 +410,11 @@ class DeclaredTablesTest {
   }
 
   private static String tallow(String command, Path file, String... options) throws IOException {
-    var arguments = new ArrayList<>(List.of(command, file.toString(), "--db=d"));
+    var arguments = new ArrayList<>(List.of(command, file.toString()));
     arguments.addAll(List.of(options));
+    if (arguments.stream().noneMatch(argument -> argument.startsWith("--db="))) {
+      arguments.add("--db=d");
+    }
     return Programs.run(Programs.tallow(arguments));
   }
 }

@@ -124,7 +124,9 @@ final class SystemTables {
           new Field<>("bytes", BIGINT, TableSize::bytes),
           new Field<>("unflushed_bytes", BIGINT, TableSize::unflushedBytes),
           new Field<>("series", BIGINT, TableSize::series),
-          new Field<>("auto_create", BOOLEAN, TableSize::autoCreate));
+          new Field<>("auto_create", BOOLEAN, TableSize::autoCreate),
+          new Field<>("closed_before", TIMESTAMP, TableSize::closedBefore),
+          new Field<>("closed_after", TIMESTAMP, TableSize::closedAfter));
 
   private static final List<Field<RollupState>> ROLLUPS =
       List.of(

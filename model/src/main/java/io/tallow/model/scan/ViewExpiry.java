@@ -28,6 +28,14 @@ public record ViewExpiry(TableSchema table, Rollup view) {
             && time >= query().periodStart(limitOfTtl(nowNanos)));
   }
 
+  /** Returns the time just after the latest for which {@link #wouldMiss} holds. */
+  public long missesBefore(long nowNanos) {
+    long gone = query().periodStart(goneBefore());
+    return gone != Long.MIN_VALUE && wouldMiss(gone - 1, nowNanos)
+        ? Math.max(gone, view.contents().firstTime())
+        : view.contents().firstTime();
+  }
+
   /** Returns the view with its periods back that lie wholly where the table has all its rows. */
   public Rollup regainingFrom(long completeFrom) {
     return view.withExpiry(

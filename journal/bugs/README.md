@@ -190,6 +190,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Defaults and constraints
 
+- [A line that broke a declaration still made columns](a-refused-line-made-columns.md) (`RefusedLinesTest`, `SampleEncoderTest`)
 - [A date default in a text](a-date-default-in-a-text.md) (`ChangedColumnsTest`)
 - [A default after a rename](a-default-after-a-rename.md) (`ChangedColumnsTest`)
 - [A default that no row took](a-default-that-no-row-took.md) (`LagDefaultsTest`)
@@ -388,6 +389,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Import and export
 
+- [An import passed its check, and stopped at a closed time](an-import-stopped-at-a-closed-time.md) (`DeclaredTablesTest`)
 - [A day that was taken for a field](a-day-that-was-taken-for-a-field.md) (`TimeWeightedTest`)
 - [A million series at one moment could not be exported](a-million-series-could-not-be-exported.md) (`ImportExportTest`)
 - [A column of text decided the decimal mark](a-text-column-decided-the-decimal-mark.md) (`CsvValuesTest`)
@@ -741,6 +743,9 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Commands and the console
 
+- [A flush of 5,000 tables answered 503](a-flush-of-many-tables-failed.md) (`FlushEndpointsTest`)
+- [A running node's log was never rotated](logs-were-never-rotated.md) (`SecureHostTest`, `NodeLogTest`)
+- [The root of a new disk did not count as empty](a-new-disk-was-not-empty.md) (`NodeFolderTest`, `CredentialsCommandTest`)
 - [A browser repeated an INSERT](a-browser-repeated-an-insert.md) (`ConsoleEditorTest`)
 - [A change that begins like a query](a-change-that-begins-like-a-query.md) (`RetryTest`, `ConsoleEditorTest`)
 - [A dead process shown as a dead host](a-dead-process-shown-as-a-dead-host.md) (`ConsolePartialViewsTest`)

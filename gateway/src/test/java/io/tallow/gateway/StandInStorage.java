@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Records what it is sent, and answers as a test tells it to. */
 public final class StandInStorage {
@@ -27,6 +28,7 @@ public final class StandInStorage {
 
   public final List<Batch> received = new CopyOnWriteArrayList<>();
   public final List<Batch> stored = new CopyOnWriteArrayList<>();
+  public final AtomicInteger flushes = new AtomicInteger();
 
   /** Writes and flushes are answered once this is complete. */
   public volatile CompletableFuture<Void> gate = completedFuture(null);
@@ -47,9 +49,11 @@ public final class StandInStorage {
                 var noRows = new ScanResult.Page(List.of(), 0, List.of(), ScanStatistics.NONE);
                 return completedFuture(new StorageRequest.Scanned(nextAnswer(), noRows));
               }
-              return request instanceof StorageRequest.Flush
-                  ? gate.thenApply(_ -> nextAnswer())
-                  : completedFuture(nextAnswer());
+              if (request instanceof StorageRequest.Flush) {
+                flushes.incrementAndGet();
+                return gate.thenApply(_ -> nextAnswer());
+              }
+              return completedFuture(nextAnswer());
             }));
   }
 

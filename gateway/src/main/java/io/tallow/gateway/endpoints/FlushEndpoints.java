@@ -17,6 +17,7 @@ import io.tallow.wire.fair.Job;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** Flushes or compacts a table or a whole database, and answers once that is committed. */
 public final class FlushEndpoints {
   private static final Duration LIMIT = Duration.ofMinutes(10);
+
+  /**
+   * An owner starts every flush that it is asked for. Thousands at once starve its other work, and
+   * their commits time out.
+   */
+  private static final int TABLES_AT_ONCE = 32;
 
   /** A flush holds these until its last region is done, even if its client has left. */
   private static final long BYTES_PER_TABLE = 2048;
@@ -62,13 +69,43 @@ public final class FlushEndpoints {
         .thenCompose(catalog -> {
           Collection<TableView> tables = select(catalog.database(database), table);
           job.memory().charge(tables.stream().mapToLong(FlushEndpoints::bytesToFlush).sum());
+          Iterator<Long> waiting =
+              tables.stream().map(view -> view.schema().id()).toList().iterator();
           List<CompletableFuture<Integer>> flushes = new ArrayList<>();
-          for (TableView view : tables) {
-            flushes.add(flushTable(view, compact, deadline));
+          while (waiting.hasNext() && flushes.size() < TABLES_AT_ONCE) {
+            var regions = new CompletableFuture<Integer>();
+            flushes.add(regions);
+            flushInTurn(waiting, compact, deadline, 0, regions);
           }
           return CompletableFuture.allOf(flushes.toArray(CompletableFuture[]::new))
               .thenApply(_ -> flushes.stream().mapToInt(CompletableFuture::join).sum());
         });
+  }
+
+  /**
+   * Takes tables until none is left or one fails. So a few unavailable ones hold back no others.
+   */
+  private void flushInTurn(
+      Iterator<Long> waiting,
+      boolean compact,
+      Deadline deadline,
+      int flushed,
+      CompletableFuture<Integer> regions) {
+    if (!waiting.hasNext()) {
+      regions.complete(flushed);
+      return;
+    }
+    completedFuture(waiting.next())
+        .thenCompose(id -> flushTable(id, compact, deadline))
+        .whenCompleteAsync(
+            (more, failure) -> {
+              if (failure == null) {
+                flushInTurn(waiting, compact, deadline, flushed + more, regions);
+              } else {
+                regions.completeExceptionally(failure);
+              }
+            },
+            router.loop());
   }
 
   private static long bytesToFlush(TableView table) {
@@ -76,21 +113,17 @@ public final class FlushEndpoints {
   }
 
   /** Follows a table by its id through changes. One that is dropped meanwhile has no regions. */
-  private CompletableFuture<Integer> flushTable(
-      @Nullable TableView view, boolean compact, Deadline deadline) {
+  private CompletableFuture<Integer> flushTable(long id, boolean compact, Deadline deadline) {
+    TableView view = router.mirror().table(id);
     if (view == null) {
       return completedFuture(0);
     }
-    long id = view.schema().id();
     return router
         .flush(view.schema(), view.routes(), compact, deadline.remaining())
         .thenCompose(done ->
             done
                 ? completedFuture(view.routes().size())
-                : router
-                    .mirror()
-                    .confirmed()
-                    .thenCompose(_ -> flushTable(router.mirror().table(id), compact, deadline)));
+                : router.mirror().confirmed().thenCompose(_ -> flushTable(id, compact, deadline)));
   }
 
   private static Collection<TableView> select(DatabaseView database, @Nullable String table) {

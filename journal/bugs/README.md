@@ -715,6 +715,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Upgrades
 
+- [An operation's idempotency key changed with the release](a-key-changed-with-the-release.md) (`OperationKeysTest`)
 - [A backup was shared before version 4](a-backup-was-shared-before-version-4.md) (`CopiedBackupTest`, `RebootedCoordinatorsTest`)
 - [A lost region barred an upgrade](a-lost-region-barred-an-upgrade.md) (`ClusterFolderTest`)
 - [A restore barred the way back to 0.2.0](a-restore-barred-the-way-back.md) (`BackupsTest`)

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alerts among many gateways, in storms, and on a narrow link. */
 class AlertLimitsTest extends AlertStage {
@@ -69,6 +70,21 @@ class AlertLimitsTest extends AlertStage {
     assertThat(killed).hasSize(2);
     assertThat(manager.firing(FAILING, "alert")).containsOnly("killer");
     assertThat(manager.firing(FAILING).getFirst().annotations().get("error")).contains("held back");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a gateway's first run of an alert is watched",
+      withExceptions = AssertionError.class)
+  void anAlertThatBeginsToKillAfterItsFirstRunsIsHeldBackAfterTwoDeaths() {
+    var _ = withManyAlerts();
+    List<Machine> killed = plantKiller();
+    var killer = stage.cluster.droppedGatewayCalls;
+    stage.cluster.droppedGatewayCalls = (_, _) -> false;
+    pass(10);
+    stage.cluster.droppedGatewayCalls = killer;
+    pass(55);
+    assertThat(killed).hasSize(2);
   }
 
   @Test

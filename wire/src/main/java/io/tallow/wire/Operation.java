@@ -9,6 +9,15 @@ import org.jspecify.annotations.Nullable;
 /** Work on the cluster that an operator asks for, and that runs as one procedure. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Operation {
+  /**
+   * The text to which a client's idempotency key is bound. A repeat may go through a gateway of
+   * another release, so the text leaves out what 0.6.0 lacks, unless a client has asked for it.
+   */
+  default String keyText() {
+    return toString()
+        .replaceAll(", (needsHandOver|inheritsKeep)=\\w+|, (force|oldSiteStopped)=false", "");
+  }
+
   /** Moves a region to a storage node, or to the one that the coordinator picks. */
   record MoveRegion(long regionId, @Nullable String node) implements Operation {}
 

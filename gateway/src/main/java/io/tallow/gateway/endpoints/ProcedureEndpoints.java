@@ -112,8 +112,7 @@ public final class ProcedureEndpoints {
               .apply(call)
               .thenCompose(wanted -> {
                 String key =
-                    Objects.requireNonNullElse(
-                        keys.of(call, wanted.toString()), router.randomKey());
+                    Objects.requireNonNullElse(keys.of(call, wanted.keyText()), router.randomKey());
                 return ask(new AdminRequest.StartOperation(wanted, key));
               })
               .thenCompose(started -> follow(call, started, deadline))

@@ -36,7 +36,6 @@ import io.tallow.sql.api.SqlLimits;
 import io.tallow.wire.Address;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.Sockets;
@@ -106,7 +105,6 @@ public final class Gateway {
     latencies = new Latencies(router);
     writer.counts().tell(latencies::stored);
     var workers = new SharedWorkers(loop, cores);
-    var turns = new SharedLoop(loop);
     authenticator = new Authenticator(router.mirror(), config.rootToken());
     var bodies =
         new MemoryBudget("a gateway's memory for request bodies", budget, ErrorCode.TOO_LARGE);
@@ -115,7 +113,7 @@ public final class Gateway {
     buffers =
         new MemoryBudget(
             "a gateway's memory for connections", budget / 2, ErrorCode.LIMIT_EXCEEDED);
-    resources = new Resources(door, turns, workers, bodies, queries);
+    resources = new Resources(door, workers, bodies, queries);
     statements = new Statements(router, latencies, config.slowQuery());
     spills = new SpillSpace(loop, volume);
     backends = new Backends(router, writer, authenticator, resources, statements, spills);

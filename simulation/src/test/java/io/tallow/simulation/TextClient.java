@@ -32,7 +32,6 @@ import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.wire.fair.Job;
-import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.Machine;
@@ -316,8 +315,7 @@ final class TextClient {
     var tokens = new Authenticator(router.mirror(), ROOT);
     Loop loop = router.loop();
     var memory = new MemoryBudget("memory", memoryBytes, ErrorCode.LIMIT_EXCEEDED);
-    var resources =
-        new Resources(door, new SharedLoop(loop), new SharedWorkers(loop, 2), memory, memory);
+    var resources = new Resources(door, new SharedWorkers(loop, 2), memory, memory);
     var statements = new Statements(router, new Latencies(router), Duration.ofDays(1));
     var spills = new SpillSpace(loop, world.machine(router.self().name()).volume());
     return new Front(

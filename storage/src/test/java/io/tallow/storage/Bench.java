@@ -74,6 +74,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   long lease;
   long ttlNanos;
   boolean vouched;
+  List<ScanPlan.TagFilter> tagFilters = List.of();
   LogPressure pressure = LogPressure.NONE;
   List<LogSpan> replay = List.of();
 
@@ -232,7 +233,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
         new ScanPlan.Groups(
             List.of(), List.of(new Aggregate(Aggregate.Function.COUNT, null, null)), 1);
     ScanPlan plan =
-        ScanPlan.of(schema(version), 0, Long.MAX_VALUE - 1, List.of(), null, null, count);
+        ScanPlan.of(schema(version), 0, Long.MAX_VALUE - 1, tagFilters, null, null, count);
     return send(new StorageRequest.Scan(targets(version), plan, Caller.NONE, vouched));
   }
 

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.HeavyQueries;
+import io.tallow.gateway.routing.Planning;
 import io.tallow.wire.Done;
 import io.tallow.wire.fair.Job;
-import io.tallow.wire.fair.Window;
 import io.tallow.wire.fair.Window.Kind;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ final class Admission {
   private final Job job;
   private final String text;
   private Door.@Nullable Pass pass;
-  private Window.@Nullable Place awaitingTurn;
+  private Planning.@Nullable Ticket awaitingTurn;
   private HeavyQueries.@Nullable Query query;
 
   private @Nullable CompletableFuture<?> widened;
@@ -44,8 +44,8 @@ final class Admission {
     Kind kind = door.planning().kindOf(text);
     return admit(kind)
         .thenCompose(_ -> door.planning().enter(job, kind))
-        .thenAccept(place -> {
-          awaitingTurn = place;
+        .thenAccept(ticket -> {
+          awaitingTurn = ticket;
           if (ended) {
             hasItsTurn();
           }
@@ -55,7 +55,7 @@ final class Admission {
   /** The loop is about to plan it, so another may queue up. */
   void hasItsTurn() {
     if (awaitingTurn != null) {
-      awaitingTurn.release();
+      awaitingTurn.end();
     }
   }
 

@@ -16,7 +16,11 @@ import java.util.stream.Stream;
  * @param queries memory for statements and their rows
  */
 public record Resources(
-    Door door, SharedLoop loop, SharedWorkers workers, MemoryBudget bodies, MemoryBudget queries) {
+    Door door, SharedWorkers workers, MemoryBudget bodies, MemoryBudget queries) {
+  public SharedLoop loop() {
+    return door.turns();
+  }
+
   public List<Metric> metrics() {
     return Stream.concat(
             Stream.of(held("bodies", bodies), held("queries", queries)), door.metrics().stream())

@@ -2,6 +2,7 @@ package io.tallow.gateway.routing;
 
 import io.tallow.wire.Metric;
 import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.fair.Window;
 import io.tallow.wire.fair.Window.Kind;
 import io.tallow.wire.runtime.Loop;
@@ -77,6 +78,7 @@ public final class Door {
   private final Lane backlogs;
   private final Lane wideQueries;
   private final Lane admin;
+  private final SharedLoop turns;
   private final Planning planning;
   private final HeavyQueries heavyQueries;
   private final Lateness lateness;
@@ -95,7 +97,8 @@ public final class Door {
     backlogs = new Lane(BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
     wideQueries = new Lane(BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
     admin = new Lane(LIVE_STAY_NANOS, ADMIN_PLACES, ADMIN_PLACES, ADMIN_PLACES);
-    planning = new Planning(loop);
+    turns = new SharedLoop(loop);
+    planning = new Planning(loop, turns);
     heavyQueries = new HeavyQueries(loop);
     lateness = new Lateness(loop, LIVE_STAY_NANOS);
     lastTimelyEntry = loop.nanoTime() - BULK_STAY_NANOS;
@@ -119,6 +122,11 @@ public final class Door {
   /** The same for a listing or an operation. Its lane never narrows, so operators can still act. */
   public CompletableFuture<Pass> admitAdmin(Job job) {
     return admin.admit(job, Kind.QUERY);
+  }
+
+  /** Where admitted requests take their turns on the loop. */
+  public SharedLoop turns() {
+    return turns;
   }
 
   public Planning planning() {

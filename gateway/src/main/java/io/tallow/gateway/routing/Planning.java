@@ -1,34 +1,51 @@
 package io.tallow.gateway.routing;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.fair.Window;
 import io.tallow.wire.fair.Window.Kind;
 import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets only a few statements wait for the loop to plan them. A cold gateway on full cores plans far
  * fewer than its {@link Door} admits. In the loop's own queue the rest would wait until their
  * clients give up. Here they are refused in time, and those that span many regions can go first.
  *
- * <p>Only a plan shows that, so it remembers the shapes of which it was true. Dashboards repeat a
- * few shapes, whoever the tenant is. See journal/the-order-of-a-recovery.md. Use it on the loop.
+ * <p>Tenants get places in the order in which the loop would serve them: by the time they have
+ * used.
+ *
+ * <p>Only a plan shows how many regions a statement spans, so it remembers the shapes that spanned
+ * many. Dashboards repeat a few shapes, whoever the tenant is. See
+ * journal/the-order-of-a-recovery.md. Use it on the loop.
  */
 public final class Planning {
   /** A place is held only until the statement's turn, so these never leave the loop idle. */
   private static final int PLACES = 8;
 
+  /**
+   * A statement that waits longer for its turn is held back by its tenant's debt, and makes room.
+   * The door's stay would be too short, since a cold loop needs that long for all the places.
+   */
+  private static final Duration LONGEST_STAY = Duration.ofMillis(500);
+
   private static final int MOST_SHAPES = 1024;
 
   private final Loop loop;
+  private final SharedLoop turns;
   private final Window window;
   private final SequencedSet<Integer> spreadShapes = new LinkedHashSet<>();
 
-  Planning(Loop loop) {
+  Planning(Loop loop, SharedLoop turns) {
+    this.turns = turns;
     this.loop = loop;
-    window = new Window(loop, PLACES, Door.SHORTAGE);
+    window = new Window(loop, PLACES, Door.SHORTAGE, turns::usedBy);
   }
 
   public Kind kindOf(String text) {
@@ -43,19 +60,67 @@ public final class Planning {
     }
   }
 
-  /** Fails with OVERLOADED once the job has waited as long as the door lets it, in all. */
-  public CompletableFuture<Window.Place> enter(Job job, Kind kind) {
+  /**
+   * Lets the statement ask the loop for its turn. It fails with OVERLOADED once the job has waited
+   * as long as the door lets it, in all.
+   */
+  public CompletableFuture<Ticket> enter(Job job, Kind kind) {
     long askedAt = loop.nanoTime();
     CompletableFuture<Window.Place> entered =
         window.enter(job, kind, 1, Door.LONGEST_WAIT.minusNanos(job.heldUpNanos()));
-    return entered.isDone()
-        ? entered
-        : entered.thenApply(place -> {
-          job.heldUp(loop.nanoTime() - askedAt);
-          // Or its plan would compete with the short turns that bring other requests this far.
-          job.countAsBegun();
-          return place;
-        });
+    if (entered.isDone()) {
+      return entered.thenApply(place -> new Ticket(job, place, null));
+    }
+    Runnable arrived = turns.expect(job);
+    return entered.handle((place, failure) -> {
+      if (failure != null) {
+        arrived.run();
+        throw TallowException.of(failure);
+      }
+      job.heldUp(loop.nanoTime() - askedAt);
+      // Or its plan would compete with the short turns that bring other requests this far.
+      job.countAsBegun();
+      return new Ticket(job, place, arrived);
+    });
+  }
+
+  /** A statement that waits in the loop's own queue. */
+  public final class Ticket {
+    private final Job job;
+    private final Window.Place place;
+    private @Nullable Runnable arrived;
+    private Loop.@Nullable Timer timer;
+
+    private Ticket(Job job, Window.Place place, @Nullable Runnable arrived) {
+      this.job = job;
+      this.place = place;
+      this.arrived = arrived;
+      // A calm gateway sets no timer.
+      if (arrived != null || turns.isInDemand()) {
+        timer = loop.schedule(LONGEST_STAY, this::overstay);
+      }
+    }
+
+    private void overstay() {
+      Duration left = Router.PATIENCE.minus(LONGEST_STAY).minusNanos(job.heldUpNanos());
+      timer =
+          loop.schedule(
+              left, () -> job.stop(new TallowException(ErrorCode.OVERLOADED, Door.SHORTAGE)));
+      place.release();
+    }
+
+    /** The statement has its turn, or has ended. Calling it again does nothing. */
+    public void end() {
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+      }
+      place.release();
+      if (arrived != null) {
+        arrived.run();
+        arrived = null;
+      }
+    }
   }
 
   int waiters() {

@@ -11,7 +11,6 @@ import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.memory.MemoryBudget;
-import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.World;
@@ -65,8 +64,7 @@ class IdleTlsTest {
     keys.init(null, null);
     return new HttpServer(
         loop,
-        new Resources(
-            new Door(loop, 1), new SharedLoop(loop), new SharedWorkers(loop, 1), memory, memory),
+        new Resources(new Door(loop, 1), new SharedWorkers(loop, 1), memory, memory),
         memory,
         new Endpoints(),
         new BrowserGuard(false),

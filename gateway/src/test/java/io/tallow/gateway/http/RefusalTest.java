@@ -15,7 +15,6 @@ import io.tallow.gateway.security.Authenticator;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
-import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.World;
@@ -31,12 +30,7 @@ class RefusalTest {
       new EmbeddedChannel(
           new HttpServer(
               loop,
-              new Resources(
-                  new Door(loop, 1),
-                  new SharedLoop(loop),
-                  new SharedWorkers(loop, 1),
-                  bodies,
-                  bodies),
+              new Resources(new Door(loop, 1), new SharedWorkers(loop, 1), bodies, bodies),
               bodies,
               endpoints,
               new BrowserGuard(false),

@@ -22,7 +22,6 @@ import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scan;
 import io.tallow.wire.StorageRequest.Scanned;
-import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.Machine;
@@ -67,8 +66,7 @@ class StatementsTest {
         router,
         cluster.writer,
         new Authenticator(router.mirror(), null),
-        new Resources(
-            new Door(loop, 1), new SharedLoop(loop), new SharedWorkers(loop, 1), memory, memory),
+        new Resources(new Door(loop, 1), new SharedWorkers(loop, 1), memory, memory),
         new Statements(router, new Latencies(router), Duration.ofDays(1)),
         new SpillSpace(loop, disk));
   }

@@ -55,7 +55,6 @@ public final class Scans {
   private final LongPredicate isPreparing;
   private final SharedLoop loop;
   private final Sequels sequels;
-  private final NarrowScans narrow;
   private int running;
 
   public Scans(
@@ -73,7 +72,6 @@ public final class Scans {
     this.hasRoom = hasRoom;
     this.loop = new SharedLoop(services.loop());
     sequels = new Sequels(services);
-    narrow = new NarrowScans(services.loop(), services.background(), services.workers().cores());
   }
 
   /** Cancelling the future stops the scan. */
@@ -109,7 +107,6 @@ public final class Scans {
     final List<RegionStore.Snapshot> snapshots;
     Stage stage = Stage.PIN;
     Loop.Timer timer = () -> {};
-    @Nullable Runnable leavePlace;
     long pinnedAt;
 
     /** The latest write that was staged when the scan arrived, or 0. */
@@ -149,33 +146,11 @@ public final class Scans {
       timer = after(request.caller().waitMillis(), this::endPatience);
       CompletableFuture<?> readable = regions.readable(request.targets());
       if (readable.state() == State.SUCCESS) {
-        enter();
+        turns.execute(this);
       } else {
-        readable.whenComplete((_, failure) -> {
-          if (failure == null) {
-            enter();
-          } else {
-            goOn(failure);
-          }
-        });
+        readable.whenComplete((_, failure) -> goOn(failure));
       }
       return this;
-    }
-
-    void enter() {
-      if (request.gatewayConfirms()
-          || !Region.namesKeys(request.plan())
-          || !narrow.mustTakeTurns()) {
-        turns.execute(this);
-        return;
-      }
-      checked = Outcome.BUSY;
-      narrow
-          .enter(job, Duration.ofMillis(request.caller().millisLeft()))
-          .whenComplete((leaving, failure) -> {
-            leavePlace = leaving;
-            goOn(failure);
-          });
     }
 
     void goOn(@Nullable Throwable failure) {
@@ -403,9 +378,6 @@ public final class Scans {
 
     void stopWork() {
       hasStoppedWork = true;
-      if (leavePlace != null) {
-        leavePlace.run();
-      }
       while (!snapshots.isEmpty()) {
         snapshots.removeLast().close();
       }

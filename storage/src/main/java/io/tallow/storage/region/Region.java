@@ -139,7 +139,7 @@ public final class Region {
     scans++;
   }
 
-  public static boolean namesKeys(ScanPlan plan) {
+  private static boolean namesKeys(ScanPlan plan) {
     for (ScanPlan.TagFilter filter : plan.tagFilters()) {
       if (filter.columnId() == plan.table().firstTagId()) {
         return true;

@@ -45,11 +45,6 @@ public final class BackgroundBudget {
     otherLoadAt = loop.nanoTime() - PERIOD.toNanos();
   }
 
-  /** See {@link CoreGauge#crowding}. */
-  public double crowding() {
-    return gauge.crowding();
-  }
-
   /** Whether the host is below its peak. */
   public boolean hasIdleCores() {
     return gauge.crowding() < 1;

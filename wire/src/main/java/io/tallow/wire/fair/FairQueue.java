@@ -54,7 +54,7 @@ final class FairQueue {
     private Turn(Job job, Consumer<Turn> use) {
       this.job = job;
       this.use = use;
-      this.tenant = tenants.computeIfAbsent(job.tenant(), _ -> new Tenant(floor));
+      this.tenant = count(job);
       this.rank = tenant.ranks.computeIfAbsent(rankOf(job), _ -> new Rank(tenant.floor));
     }
 
@@ -64,11 +64,8 @@ final class FairQueue {
         free += amount;
         tenant.held -= amount;
         tenant.used += Math.max(1, (long) (cost / weightOf(tenant)));
-        unended--;
         rank.used += Math.max(1, cost);
-        if (--tenant.turns == 0) {
-          tenants.remove(job.tenant());
-        }
+        uncount(job, tenant);
       }
     }
   }
@@ -80,6 +77,9 @@ final class FairQueue {
     long floor;
     long held;
     int turns;
+
+    /** How many of those turns are only expected. */
+    int expected;
 
     Tenant(long used) {
       this.used = used;
@@ -131,12 +131,49 @@ final class FairQueue {
 
   synchronized void add(Job job, Consumer<Turn> use) {
     Turn turn = new Turn(job, use);
-    turn.tenant.turns++;
-    unended++;
-    turn.tenant.used = Math.max(turn.tenant.used, floor);
     turn.rank.used = Math.max(turn.rank.used, turn.tenant.floor);
     turn.rank.waiting.add(turn);
     contenders.add(turn.tenant);
+  }
+
+  /**
+   * Notes that a request waits elsewhere to ask for a turn. Its tenant is not idle meanwhile, so it
+   * keeps both its debt and its credit.
+   *
+   * @return what to run, once, when the request has its turn or has given up
+   */
+  synchronized Runnable expect(Job job) {
+    Tenant tenant = count(job);
+    tenant.expected++;
+    return () -> {
+      synchronized (this) {
+        tenant.expected--;
+        uncount(job, tenant);
+      }
+    };
+  }
+
+  /** Tenants go in the order of this number. */
+  synchronized long usedBy(String name) {
+    Tenant tenant = tenants.get(name);
+    return tenant == null ? floor : tenant.used;
+  }
+
+  private Tenant count(Job job) {
+    Tenant tenant = tenants.computeIfAbsent(job.tenant(), _ -> new Tenant(floor));
+    if (tenant.expected == 0) {
+      tenant.used = Math.max(tenant.used, floor);
+    }
+    tenant.turns++;
+    unended++;
+    return tenant;
+  }
+
+  private void uncount(Job job, Tenant tenant) {
+    unended--;
+    if (--tenant.turns == 0) {
+      tenants.remove(job.tenant());
+    }
   }
 
   /**

@@ -40,6 +40,16 @@ public final class SharedLoop {
     return mayHaveWaiters && queue.hasWaiters();
   }
 
+  /** See {@link FairQueue#expect}. */
+  public Runnable expect(Job job) {
+    return queue.expect(job);
+  }
+
+  /** See {@link FairQueue#usedBy}. */
+  public long usedBy(String tenant) {
+    return queue.usedBy(tenant);
+  }
+
   private boolean isFree() {
     return !running && !resting;
   }

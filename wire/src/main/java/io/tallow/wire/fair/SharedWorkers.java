@@ -13,19 +13,13 @@ public final class SharedWorkers {
   private static final long LONGEST_REST_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Loop loop;
-  private final int cores;
   private final FairQueue queue;
   private volatile double restOfUpkeep;
 
   /** There are two places a core, since a tenant gets half of them at most. */
   public SharedWorkers(Loop loop, int cores) {
     this.loop = loop;
-    this.cores = cores;
     this.queue = new FairQueue(loop, 2L * cores, this::dispatch);
-  }
-
-  public int cores() {
-    return cores;
   }
 
   /** Every task is run, also once the request is stopped: it should then check, and end. */

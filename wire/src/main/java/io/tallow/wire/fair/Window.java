@@ -6,12 +6,15 @@ import io.tallow.wire.runtime.Chain;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +119,7 @@ public final class Window {
 
   private final Loop loop;
   private final String shortage;
+  private final @Nullable Comparator<Line> order;
   private final Map<LineName, Line> lines = new HashMap<>();
 
   /** The lines in which someone waits, the next to be served first. */
@@ -134,6 +138,16 @@ public final class Window {
 
   /** {@code shortage} tells a request that gave up what it waited for. */
   public Window(Loop loop, long capacity, String shortage) {
+    this(loop, capacity, shortage, null);
+  }
+
+  /** With {@code usedBy}, the tenant for which it is least goes first, and only equals go round. */
+  public Window(
+      Loop loop, long capacity, String shortage, @Nullable ToLongFunction<String> usedBy) {
+    order =
+        usedBy == null
+            ? null
+            : Comparator.comparingLong(line -> usedBy.applyAsLong(line.name.tenant()));
     this.loop = loop;
     this.capacity = capacity;
     this.shortage = shortage;
@@ -267,32 +281,34 @@ public final class Window {
   }
 
   private @Nullable Place next() {
-    if (held < capacity && 2 * heldBySpread < capacity) {
-      for (Line line : round) {
+    if (held >= capacity) {
+      return null;
+    }
+    Collection<Line> inOrder = order == null ? round : round.stream().sorted(order).toList();
+    if (2 * heldBySpread < capacity) {
+      for (Line line : inOrder) {
         if (line.name.kind() == Kind.SPREAD_QUERY && fits(line.waiting.getFirst())) {
           return line.waiting.getFirst();
         }
       }
     }
-    return nextInTurn();
+    return nextOf(inOrder);
   }
 
-  private @Nullable Place nextInTurn() {
+  private @Nullable Place nextOf(Collection<Line> inOrder) {
     Place aboveItsShare = null;
-    if (held < capacity) {
-      long now = loop.nanoTime();
-      long longLine = passesAt - now > 0 ? LONG_PASSING_LINE_NANOS : LONG_LINE_NANOS;
-      for (Line line : round) {
-        Place oldest = line.waiting.getFirst();
-        boolean isLong = now - oldest.askedAt > longLine;
-        Place place =
-            isLong && line.name.kind().servesNewestWhenLong() ? line.waiting.getLast() : oldest;
-        if (fits(place)) {
-          if (line.held == 0 || line.held + place.amount <= shareOf(line)) {
-            return place;
-          }
-          aboveItsShare = aboveItsShare == null ? place : aboveItsShare;
+    long now = loop.nanoTime();
+    long longLine = passesAt - now > 0 ? LONG_PASSING_LINE_NANOS : LONG_LINE_NANOS;
+    for (Line line : inOrder) {
+      Place oldest = line.waiting.getFirst();
+      boolean isLong = now - oldest.askedAt > longLine;
+      Place place =
+          isLong && line.name.kind().servesNewestWhenLong() ? line.waiting.getLast() : oldest;
+      if (fits(place)) {
+        if (line.held == 0 || line.held + place.amount <= shareOf(line)) {
+          return place;
         }
+        aboveItsShare = aboveItsShare == null ? place : aboveItsShare;
       }
     }
     return aboveItsShare;

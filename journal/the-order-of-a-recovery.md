@@ -3,6 +3,8 @@
 **Problem.** On 16 cores a blackout was blind for 50 s, and hosts that restart in turn for up to 58 s. [The cores are full all along](where-a-recovery-spends-its-time.md), and half of their time warms JVMs up.
 That work [shrank by a sixth](less-work-in-a-cold-node.md), which alone changed nothing that we could measure. This entry is about who is served first while the rest is done.
 
+**Changed since.** B [starved small queries](bugs/slow-scans-starved-small-queries.md) and was removed, and D now [goes by the time that tenants have used](bugs/dear-plans-starved-another-tenant.md). The figures below are from before both changes.
+
 ## The rig
 
 One cluster carried the reference load through all these runs, with over an hour stored. The nodes had 16 cores of a 32-core Intel virtual machine, and the generator 5. The other 11 ran builds and tests.

@@ -688,6 +688,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Inserts with UNIQUE leaked a gateway's memory](inserts-with-unique-leaked-memory.md) (`HiddenHangUpTest`)
 - [One tenant killed a gateway with memory that nobody paid for](kept-memory-that-nobody-paid-for.md) (`TenantMemoryTest`, `PostgresServerTest`)
 - [Last values were gathered for a whole memtable](last-values-of-a-whole-memtable.md) (`LastValuesTest`)
+- [Dear plans got another tenant's dashboards refused](dear-plans-starved-another-tenant.md) (`DearPlansTest`)
 - [Last values outgrew their cache](last-values-outgrew-their-cache.md) (`KeptTextsTest`)
 - [Listings of procedures killed one leader after another](listings-of-procedures-killed-leaders.md) (`TenantMemoryTest`, `CatalogSizeTest`)
 - [Many cancels stall the gateway](many-cancels-stall-the-gateway.md) (`MemoryCapTest`, `LimitProductsTest`)
@@ -697,6 +698,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Prepared statements stopped all writes](prepared-statements-stopped-all-writes.md) (`LastingMemoryTest`, `TenantMemoryTest`)
 - [Refilled prepared statements and silent COPYs stopped all writes](refills-and-silent-copies-stopped-all-writes.md) (`LastingMemoryTest`, `TenantMemoryTest`)
 - [Scans that waited for ever](scans-that-waited-for-ever.md) (`CrowdedTotalsTest`)
+- [Slow scans starved small queries](slow-scans-starved-small-queries.md) (`CrowdedNodeTest`)
 - [Stopped scans went ahead of every tenant](stopped-scans-went-first.md) (`FairQueueTest`)
 - [Unfinished heads shut out valid requests](unfinished-heads-shut-out-valid-ones.md) (`TenantMemoryTest`)
 - [Unread files of the console killed a gateway](unread-console-files-killed-a-gateway.md) (`TenantMemoryTest`)

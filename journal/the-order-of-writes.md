@@ -41,7 +41,7 @@ The commit wait was first put off for three reasons, and none held.
 
 ## What is left
 
-- Between an election and the last owner's promise there is no checkpoint, nor between a storage node's start and its promise. `--at` moves on to the next, unless a statement commits in between. Then it is refused, as `--before` that statement is.
+- Between an election and the last owner's promise there is no checkpoint, nor between a storage node's start and its promise. `--at` moves on to the next, unless a statement commits in between. Then it is refused, as `--before` that statement is. Statements now [wait briefly](bugs/a-statement-amid-an-election-could-not-be-undone.md) for a checkpoint.
 - The calls are spread out to at most 500 a second. With 1,000 storage nodes the wait would be a round trip and 2 to 6 ms. That was not measured. Deputies could pass the time on.
 - If a monotonic clock stops or is slewed by over 0.1%, the bounds soon contradict each other, and the leader warns and begins again. A checkpoint in between is off by the clock's error.
 

@@ -483,6 +483,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A hand-over from 0.6.0 was refused](a-hand-over-from-0-6-0-was-refused.md) (`EarlierArchiveTest`, `HandOverTest`)
 - [The keys of a dropped database stayed behind](the-keys-of-a-dropped-database-stayed-behind.md) (`HandOverTest`)
 - [An archivist whose uploads hung stayed in office](an-archivist-whose-uploads-hung-stayed.md) (`ArchiveFoldersTest`)
+- [A statement amid an election could not be undone](a-statement-amid-an-election-could-not-be-undone.md) (`CheckpointOrderTest`)
 - [A refusal was taken for a read-only archive](a-refusal-was-taken-for-a-read-only-archive.md) (`S3ArchiveTest`, `HandOverTest`)
 - [Large commits made a chain that no heap held](a-chain-larger-than-a-heap.md) (`ArchiveMishapsTest`, `EarlierArchiveTest`)
 - [A keyed statement ran again at the next site](a-keyed-statement-ran-again-at-the-next-site.md) (`HandOverTest`, `InheritedKeysTest`)

@@ -162,6 +162,26 @@ final class CheckpointOrderTest extends SqlStage {
     }
   }
 
+  /** The statement waits for the next leader, and so comes before the owners' first promises. */
+  @Test
+  void aStatementAmidAnElectionCanBeUndone() {
+    run(tableWithTtl("none"), days(1, 10));
+    var archive = StageArchive.start(stage, folder);
+    var release = stage.cluster.holdStorageRequests(ShareTime.class::isInstance);
+    long drop = stage.ledger().results().stream().mapToLong(Result::id).max().orElseThrow() + 1;
+    stage.killForAWhile(stage.leader(), Duration.ofSeconds(5));
+    var dropped = client.sql(DATABASE, "DROP TABLE t");
+    stage.until(
+        "its start",
+        () -> stage.ledger().find(drop) != null || stage.ledger().result(drop) != null);
+    stage.world.schedule(Duration.ofMillis(200), () -> release.complete(null));
+    assertThat(stage.await(dropped).error()).isEmpty();
+    archive.awaitRound();
+
+    archive.restore("copy", DATABASE, new Wish(null, null, drop), null);
+    assertThat(count("copy.t")).isEqualTo(10);
+  }
+
   @Test
   void aClockThatLeapsIsSharedAnew() {
     writeInTurn(Duration.ofMillis(20), 0);

@@ -45,6 +45,8 @@ final class TimeSharing {
   /** Longer than a backup takes to ask again. */
   private static final Duration WISH_LASTS = Duration.ofSeconds(2);
 
+  private static final Duration WAIT_FOR_CUT = Duration.ofMillis(500);
+
   /** So many calls in a row come before the first promise, so that no slow one sets the wait. */
   private static final int TRIAL_CALLS = 3;
 
@@ -119,6 +121,7 @@ final class TimeSharing {
   private final Workspace workspace;
   private final Map<Long, Owner> owners = new HashMap<>();
   private long wishedUntil = Long.MIN_VALUE;
+  private @Nullable Long awaitedUntil;
   private boolean isAwake;
 
   /** 0 between spells, and until the change that begins one has committed. */
@@ -135,13 +138,34 @@ final class TimeSharing {
    */
   @Nullable LeaderTime cutOfEntry() {
     long heard = term().environment().network().stamp().index();
-    return isArchiving() && heard <= workspace.committed().cluster().index()
-        ? cutThrough(
-            state().leases().all().stream()
-                .filter(each -> each.phase() != Lease.Phase.SEALED)
-                .map(Lease::id)
-                .toList())
-        : null;
+    LeaderTime cut =
+        isArchiving() && heard <= workspace.committed().cluster().index()
+            ? cutThrough(
+                state().leases().all().stream()
+                    .filter(each -> each.phase() != Lease.Phase.SEALED)
+                    .map(Lease::id)
+                    .toList())
+            : null;
+    if (cut != null) {
+      awaitedUntil = null;
+    }
+    return cut;
+  }
+
+  /**
+   * Whether a statement should wait, so that the archive has the moment before it. The owners'
+   * first promises take a few round trips, and one that stays away holds statements up only once.
+   */
+  boolean expectsCut() {
+    if (!isArchiving() || cutOfEntry() != null) {
+      return false;
+    }
+    long now = term().nanoTime();
+    if (awaitedUntil == null) {
+      awaitedUntil = now + WAIT_FOR_CUT.toNanos();
+      term().schedule(WAIT_FOR_CUT, () -> workspace.executor().signal(Context.CUTS));
+    }
+    return now < awaitedUntil;
   }
 
   /** For a backup, which asks again if it gets none. */

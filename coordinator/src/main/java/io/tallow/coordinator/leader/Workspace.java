@@ -251,6 +251,9 @@ public final class Workspace implements Host<Task, Change> {
     if (isHeld.test(step)) {
       return new Outcome.Wait<>(HELD, "the disk nodes to show that the catalog is current");
     }
+    if (procedure.tenant() != null && !(step instanceof Task.Final) && timeSharing.expectsCut()) {
+      return new Outcome.Wait<>(Context.CUTS, "the owners to learn the leader's time");
+    }
     long start = term.nanoTime();
     Failure fault = faultySteps.failureOf(procedure, start);
     if (fault != null) {

@@ -234,9 +234,18 @@ public sealed interface DiskRequest<R> extends Request<R> {
       List<DiskDuties.RegionDuty> regions, @Since(value = 4, hint = true) @Nullable String to)
       implements DiskRequest<Done>, Addressed {}
 
-  /** Asks for all that the node holds, for a coordinator that has lost its record of that. */
+  /**
+   * Asks for all that the node holds, for a coordinator that has lost its record of that.
+   *
+   * @param withoutObjects its folders are listed as if they were empty
+   */
   @Since(4)
-  record TakeStock(@Nullable String to) implements DiskRequest<Stock>, Addressed {}
+  record TakeStock(@Nullable String to, @Since(value = 7, hint = true) boolean withoutObjects)
+      implements DiskRequest<Stock>, Addressed {
+    public TakeStock(@Nullable String to) {
+      this(to, false);
+    }
+  }
 
   /**
    * What a disk node holds.

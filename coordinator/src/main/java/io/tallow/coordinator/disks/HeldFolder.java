@@ -22,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What the disk nodes hold of one region between them, for a {@link Salvage}. */
@@ -42,6 +43,7 @@ final class HeldFolder {
   private @Nullable SplitNote note;
 
   private boolean isUnread;
+  private boolean isEmpty = true;
 
   HeldFolder(long regionId, HedgedReads reads) {
     this.regionId = regionId;
@@ -59,6 +61,23 @@ final class HeldFolder {
     for (Retention retention : retentions) {
       holders.headMap(retention.bound()).keySet().retainAll(Set.copyOf(retention.live()));
     }
+    isEmpty = holders.isEmpty();
+  }
+
+  /**
+   * Call it once the manifest is found, since a cluster has far more objects than a heap has room
+   * for their names. Regions with the same columns then share one list of them.
+   */
+  void forgetObjects(UnaryOperator<List<FlushMark.Form>> shared) {
+    holders.keySet().removeIf(name -> !name.equals(manifest));
+    retentions.clear();
+    mark =
+        new FlushMark(
+            mark.epoch(),
+            mark.beforeEntry(),
+            shared.apply(mark.columns()),
+            mark.nextColumnId(),
+            mark.expiry());
   }
 
   int copiesOf(@Nullable ObjectName name) {
@@ -90,7 +109,7 @@ final class HeldFolder {
   }
 
   boolean isEmpty() {
-    return holders.isEmpty();
+    return isEmpty;
   }
 
   /** For a region that the state knows. */

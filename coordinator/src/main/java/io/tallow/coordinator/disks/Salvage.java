@@ -13,10 +13,14 @@ import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.disk.client.HedgedReads;
 import io.tallow.model.Expiry;
+import io.tallow.model.FlushMark;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.draft.LostColumns;
-import io.tallow.wire.Address;
+import io.tallow.wire.DiskRequest;
+import io.tallow.wire.DiskRequest.CompareFolders;
+import io.tallow.wire.DiskRequest.FolderDigest;
+import io.tallow.wire.DiskRequest.Listing;
 import io.tallow.wire.DiskRequest.Roster;
 import io.tallow.wire.DiskRequest.Stock;
 import io.tallow.wire.DiskRequest.TakeStock;
@@ -33,13 +37,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +60,12 @@ import org.jspecify.annotations.Nullable;
 public final class Salvage {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** Only so many folders have their objects' names in memory. */
+  private static final int FOLDERS_AT_ONCE = 64;
+
+  /** A disk node lists a folder whose digest differs from the asker's. An empty one's is 0. */
+  private static final long UNLIKE_ANY_DIGEST = -1;
+
   private final Loop loop;
   private final Network network;
   private final HedgedReads reads;
@@ -59,12 +73,17 @@ public final class Salvage {
   private final Map<String, Stock> stocks = new HashMap<>();
   private final HeldLogs logs;
   private final Map<String, Roster> rosters = new HashMap<>();
-  private final List<NodeIdentity> silent = new ArrayList<>();
+  private final Set<NodeIdentity> silent = new HashSet<>();
 
   /** By lease, the ends of the open segments that no failover could seal. */
   private final Map<Long, Long> ends = new TreeMap<>();
 
   private final Map<Long, HeldFolder> folders = new TreeMap<>();
+
+  /** By region, the disk nodes that have yet to list their folders of it. */
+  private final NavigableMap<Long, List<NodeIdentity>> unlisted = new TreeMap<>();
+
+  private final Map<List<FlushMark.Form>, List<FlushMark.Form>> columnLists = new HashMap<>();
   private final Map<Long, TableSchema> knownTables = new HashMap<>();
   private final Set<String> gaps = new TreeSet<>();
 
@@ -292,35 +311,86 @@ public final class Salvage {
     return state.catalog().table(region.tableId()).dropped() != null;
   }
 
-  private CompletableFuture<?> takeStock(Node disk) {
-    Address address = disk.identity().address();
-    return network
-        .call(address, new TakeStock(disk.name()), TIMEOUT)
-        .thenAccept(stock -> {
-          stocks.put(disk.name(), stock);
+  private CompletableFuture<?> takeStock(Node node) {
+    NodeIdentity disk = node.identity();
+    return ask(
+        disk,
+        new TakeStock(disk.name(), true),
+        stock -> {
+          stocks.put(
+              disk.name(),
+              new Stock(stock.isFenced(), stock.logs(), List.of(), stock.withdrawals(), null));
           if (stock.roster() != null) {
             rosters.put(disk.name(), stock.roster());
           }
-          stock.folders().forEach(listing -> folder(listing.regionId()).add(listing, address));
-        })
-        .whenComplete((_, failure) -> {
-          if (failure != null) {
-            silent.add(disk.identity());
+          for (Listing folder : stock.folders()) {
+            unlisted.computeIfAbsent(folder.regionId(), _ -> new ArrayList<>(3)).add(disk);
           }
-        })
-        .exceptionally(_ -> null);
+        });
+  }
+
+  private <R> CompletableFuture<?> ask(
+      NodeIdentity disk, DiskRequest<R> request, Consumer<R> take) {
+    return network
+        .call(disk.address(), request, TIMEOUT)
+        .thenAccept(take)
+        .handle((_, failure) -> failure != null && silent.add(disk));
   }
 
   private HeldFolder folder(long regionId) {
     return folders.computeIfAbsent(regionId, id -> new HeldFolder(id, reads));
   }
 
-  private CompletableFuture<?> findManifests() {
-    CompletableFuture<?> all = completedFuture(Done.DONE);
-    for (HeldFolder folder : folders.values()) {
+  private CompletableFuture<Done> findManifests() {
+    var found = new CompletableFuture<Done>();
+    findNextManifests(found);
+    return found;
+  }
+
+  private void findNextManifests(CompletableFuture<Done> found) {
+    if (unlisted.isEmpty()) {
+      found.complete(Done.DONE);
+      return;
+    }
+    List<HeldFolder> next =
+        unlisted.keySet().stream().limit(FOLDERS_AT_ONCE).map(this::folder).toList();
+    CompletableFuture<?> all = list(next);
+    for (HeldFolder folder : next) {
       all = all.thenCompose(_ -> findManifest(folder));
     }
-    return all;
+    all.whenCompleteAsync(
+        (_, failure) -> {
+          if (failure == null) {
+            findNextManifests(found);
+          } else {
+            found.completeExceptionally(failure);
+          }
+        },
+        loop);
+  }
+
+  private CompletableFuture<?> list(List<HeldFolder> some) {
+    Map<NodeIdentity, List<FolderDigest>> byDisk = new LinkedHashMap<>();
+    for (HeldFolder folder : some) {
+      for (NodeIdentity disk : Objects.requireNonNull(unlisted.remove(folder.regionId))) {
+        byDisk
+            .computeIfAbsent(disk, _ -> new ArrayList<>())
+            .add(new FolderDigest(folder.regionId, UNLIKE_ANY_DIGEST));
+      }
+    }
+    byDisk.keySet().removeAll(silent);
+    return CompletableFuture.allOf(
+        byDisk.entrySet().stream()
+            .map(each -> list(each.getKey(), each.getValue()))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> list(NodeIdentity disk, List<FolderDigest> digests) {
+    return ask(
+        disk,
+        new CompareFolders(digests, disk.name()),
+        reply ->
+            reply.listings().forEach(each -> folder(each.regionId()).add(each, disk.address())));
   }
 
   private CompletableFuture<?> findManifest(HeldFolder folder) {
@@ -334,6 +404,7 @@ public final class Salvage {
           if (folder.isUnread()) {
             gaps.add("region " + folder.regionId);
           }
+          folder.forgetObjects(columns -> columnLists.computeIfAbsent(columns, _ -> columns));
         });
   }
 

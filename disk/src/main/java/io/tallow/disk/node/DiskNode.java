@@ -245,7 +245,7 @@ public final class DiskNode {
     }
 
     /** Owners may run on under lost orders, and must not change what a salvage has found. */
-    DiskRequest.Stock takeStock() {
+    DiskRequest.Stock takeStock(boolean withoutObjects) {
       boolean isFenced = gate.shutIfUnused();
       if (isFenced) {
         objects.keepForSalvage();
@@ -253,7 +253,10 @@ public final class DiskNode {
       return new DiskRequest.Stock(
           isFenced,
           logs.leases().stream().map(logs::held).toList(),
-          objects.regionIds().stream().map(objects::list).toList(),
+          objects.regionIds().stream()
+              .map(id ->
+                  withoutObjects ? new DiskRequest.Listing(id, List.of(), null) : objects.list(id))
+              .toList(),
           withdrawals.all(),
           roster.stored());
     }
@@ -309,7 +312,8 @@ public final class DiskNode {
         case CompareFolders compare -> CompletableFuture.completedFuture(upkeep.list(compare));
         case DiskRequest.WitnessPact witness -> pacts.witness(witness);
         case DiskRequest.NoteWithdrawal note -> withdrawals.add(note.withdrawal());
-        case DiskRequest.TakeStock _ -> CompletableFuture.completedFuture(takeStock());
+        case DiskRequest.TakeStock stock ->
+            CompletableFuture.completedFuture(takeStock(stock.withoutObjects()));
         case RestoreRegions restore -> upkeep.restore(restore.regions());
       };
     }

@@ -34,6 +34,10 @@ final class IdealConsensus {
   private final Invariant.Violations violations;
   private final List<byte[]> entries = new ArrayList<>();
   private final Map<String, Participant> participants = new TreeMap<>();
+
+  /** The ideal log has no arbiter, but its members can say that one votes. */
+  boolean countsAnArbiter;
+
   private final Map<String, Snapshot> savedSnapshots = new HashMap<>();
   private final Map<Integer, byte[]> expectedSnapshots = new HashMap<>();
   private final List<byte[]> undecided = new ArrayList<>();
@@ -329,6 +333,11 @@ final class IdealConsensus {
       return participants.values().stream()
           .map(other -> new Member(other.name, other.isAwake()))
           .toList();
+    }
+
+    @Override
+    public boolean arbiterVotes() {
+      return countsAnArbiter;
     }
 
     @Override

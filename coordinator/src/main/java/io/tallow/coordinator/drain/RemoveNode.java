@@ -25,17 +25,7 @@ public sealed interface RemoveNode extends Task {
       if (context.state().findNode(name) == null) {
         throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "no node is named \"" + name + "\"");
       }
-      if (context.state().node(name).role() == Role.COORDINATOR) {
-        throw new TallowException(
-            ErrorCode.INVALID_VALUE,
-            name
-                + " is a coordinator, and the others count on its vote; start it on another host instead");
-      }
-      if (context.state().node(name).role() == Role.ARBITER) {
-        throw new TallowException(
-            ErrorCode.INVALID_VALUE,
-            "the coordinators count on the arbiter's vote; start it on another host instead");
-      }
+      requireNoVote(context, name);
       requireDown(context, name);
       boolean undrains = !context.state().node(name).draining();
       List<Submission<Task>> children = new ArrayList<>(List.of(Drain.of(name)));
@@ -76,6 +66,7 @@ public sealed interface RemoveNode extends Task {
       if (node == null) {
         return context.done();
       }
+      requireNoVote(context, name);
       requireDown(context, name);
       if (!node.draining()) {
         throw new TallowException(ErrorCode.CANCELLED, "the drain of " + name + " was given up");
@@ -88,6 +79,21 @@ public sealed interface RemoveNode extends Task {
 
   private static boolean isRunning(Context context, String name) {
     return context.liveness().isUp(name) && context.liveness().lastReply(name) != null;
+  }
+
+  private static void requireNoVote(Context context, String name) {
+    Role role = context.state().node(name).role();
+    if (role == Role.COORDINATOR) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          name
+              + " is a coordinator, and the others count on its vote; start it on another host instead");
+    }
+    if (role == Role.ARBITER && context.arbiterVotes()) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          "the coordinators count on the arbiter's vote; start it on another host instead");
+    }
   }
 
   private static void requireDown(Context context, String name) {

@@ -88,6 +88,7 @@ public final class Workspace implements Host<Task, Change> {
     fitness = new Fitness(liveness, state, config);
     clock = new ClusterClock(term.environment().loop(), clocks, state, committed::time, config);
     context = new Context(state, ledger, liveness, fitness, clock, config, term.environment());
+    context.takeVotersFrom(consensus);
     context.takeCutsFrom(timeSharing::wishForCut);
     executor = new Executor<>(ledger, this, config.limits());
     writer =

@@ -1,6 +1,7 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.health.AbsentHosts;
 import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.health.Liveness;
@@ -35,6 +36,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -69,6 +71,7 @@ public final class Context {
   private RegionSizes sizes = RegionSizes.UNKNOWN;
   private @Nullable ArchiveFacts archived;
   private Function<Collection<Long>, @Nullable LeaderTime> sharedTime = _ -> null;
+  private BooleanSupplier arbiterVotes = () -> true;
 
   public Context(
       ClusterState state,
@@ -102,6 +105,15 @@ public final class Context {
 
   public RegionSizes sizes() {
     return sizes;
+  }
+
+  /** It votes as soon as the log names it, committed or not. */
+  public boolean arbiterVotes() {
+    return arbiterVotes.getAsBoolean();
+  }
+
+  public void takeVotersFrom(Consensus consensus) {
+    arbiterVotes = consensus::arbiterVotes;
   }
 
   public void takeSizesFrom(RegionSizes survey) {

@@ -24,14 +24,16 @@ The refusal alone [was not enough](bugs/a-rejecting-firewall-left-two-coordinato
 | [Seats](two-coordinators-of-three.md) | They close the gap, but every commit waits for the slower follower. |
 | A restarted process proves its disk current, by a mark in its kernel's memory | Not built. It covers no reboot, and a snapshot of a machine's memory defeats it. |
 
-**What remains** is a restart before the pact stands, up to about 5 s after C's failure (an outside test still saw the wait after 4 s), or a restart of both.
+The 2 s have [since become half a second](bugs/a-pact-waited-for-a-silent-peer.md), and a pact no longer waits for calls to C.
+
+**What remains** is a restart before the pact stands, up to about 2 s after C's failure, or a restart of both. No delay can close that gap, since B may fail at the same instant as C.
 
 | History | A | B | Disk nodes |
 |---|---|---|---|
 | Entry n was never proposed | Up to n − 1 | Up to n − 1 | Nothing |
 | B and C committed n, and B's disk was rolled back | Up to n − 1 | Up to n − 1 | Nothing |
 
-To tell these apart, a third party must hear of each commit or of each member's absence before the commit counts. The arbiter is that party, and seats are the same at a higher price. So the wait is needed while a commit takes only two voters.
+To tell these apart, a third party must hear of each commit or of each member's absence before the commit counts. The arbiter is that party, and seats are the same at a higher price. So after a reboot, the wait is needed while a commit takes only two voters. Where only B's process has restarted, the mark above could end it, and that is still not built.
 
 ## A silent replica beside a restarted one
 
@@ -58,6 +60,9 @@ Four voters decide by three. Two that are left cannot know that the other two ar
 A write is on one disk of its log, the others are full, and no coordinator runs. Its client has had an error. A query that leaves the row out would be wrong if the owner then died, since the seal may keep the entry.
 A query that shows it would be wrong if that one disk were lost. Only a record that outlives both the owner and that disk can decide, and neither the other disks nor the coordinators can take one.
 `WithdrawnWritesTest.noQueryMissesAWriteThatCannotBeWithdrawn` shows the first half.
+
+That proves the wait for disks whose syncs fail, which is the case of the test that is expected to fail. Disks that are merely full can still create an empty file, so a quorum of them could record a withdrawal, if the seal read such notes.
+That was not built. In its simple form the writer could acknowledge nothing more until the coordinators returned, even once there was room, so it would trade one region's queries for a whole node's writes.
 
 ## A full disk that cannot take a log's last entries
 

@@ -92,4 +92,4 @@ On exactly three hosts nothing can, for logs or for coordinators. Hosts X and H 
 
 ## Tests
 
-`RatisConsensusTest.aMemberRestartsSoonAfterAnotherHasStopped` and `twoMembersStartWithoutTheThird` are expected to fail. They cover the coordinators' part only.
+`RatisConsensusTest.aMemberRestartsJustAsAnotherStops` and `twoMembersStartWithoutTheThird` are expected to fail. They cover the coordinators' part only.

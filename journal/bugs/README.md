@@ -543,6 +543,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Rows that were seen after an accepted loss vanished later](rows-seen-after-an-accepted-loss-vanished.md) (`LostFlushTest`)
 - [Three coordinators lost splits and withdrawals at an accepted loss](three-coordinators-lost-splits-and-withdrawals.md) (`LostPromiseTest`, `WithdrawnWritesTest`)
 - [A late arbiter undid an accepted loss](a-late-arbiter-undid-an-accepted-loss.md) (`ErasTest`)
+- [A salvage held the name of every object](a-salvage-held-every-objects-name.md) (`SalvageMemoryTest`)
 - [An accepted loss believed a clock in doubt](an-accepted-loss-believed-a-doubted-clock.md) (`LoneHostTimeTest`)
 - [An accepted loss purged an undropped table](an-accepted-loss-purged-an-undropped-table.md) (`SalvageTest`)
 - [An accepted loss showed a purged table as empty](an-accepted-loss-showed-a-purged-table-as-empty.md) (`SalvageTest`)
@@ -607,11 +608,13 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A moved leader and its nodes waited for each other](a-moved-leader-and-its-nodes-waited-for-each-other.md) (`IntroductionsTest`)
 - [A region that is being moved waits for the coordinators](a-moving-region-waits-for-the-coordinators.md) (`KnownWaitsTest`)
 - [A pact is announced before it vouches](a-pact-is-announced-before-it-vouches.md)
+- [A pact waited for calls to a silent peer](a-pact-waited-for-a-silent-peer.md) (`RatisConsensusTest`, `AbsencesTest`)
 - [A pact was dropped without cause](a-pact-was-dropped-without-cause.md) (`AbsencesTest`)
 - [A restarted coordinator is ready before its pact](a-restarted-coordinator-is-ready-before-its-pact.md)
 - [A void pact forgotten by new disks](a-void-pact-forgotten-by-new-disks.md) (`LostFilesTest`)
 - [A voter that was half refilled](a-voter-that-was-half-refilled.md) (`ArbiterTest`)
 - [A witness whose address was forgotten](a-witness-whose-address-was-forgotten.md)
+- [An arbiter without a vote could not be removed](an-arbiter-without-a-vote-could-not-be-removed.md) (`ArbiterRemovalTest`, `ArbiterTest`)
 - [An arbiter without a vote counted as a coordinator](an-arbiter-without-a-vote-counted-as-a-coordinator.md) (`ArbiterTest`)
 - [The loss of an arbiter's rack stopped failovers](an-arbiters-rack-stopped-failovers.md) (`RackRisksTest`, `ArbiterTest`)
 - [An emptied node waited for coordinators that had moved](an-emptied-node-waited-for-coordinators-that-had-moved.md) (`MovedCoordinatorsTest`)

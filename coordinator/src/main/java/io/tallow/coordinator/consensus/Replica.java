@@ -2,6 +2,7 @@ package io.tallow.coordinator.consensus;
 
 import io.tallow.wire.NodeIdentity;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,19 @@ public interface Replica {
   /** Replaces the whole state with a snapshot's. */
   void restore(byte[] snapshot);
 
-  /** The disk nodes that can witness a pact between members, in a steady order (S15). */
-  List<NodeIdentity> witnesses();
+  Witnesses witnesses();
+
+  /**
+   * Who can witness a pact between members (S15).
+   *
+   * @param disks in a steady order
+   * @param membersHosts the coordinators' host labels. One host may have many addresses.
+   */
+  record Witnesses(List<NodeIdentity> disks, Set<String> membersHosts) {
+    public boolean sharesAMembersHost(NodeIdentity disk) {
+      return membersHosts.contains(disk.host());
+    }
+  }
 
   /** Whether an arbiter has registered that would not fail together with any coordinator. */
   default boolean mayAddArbiter() {

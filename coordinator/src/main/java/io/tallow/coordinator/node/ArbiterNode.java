@@ -17,6 +17,7 @@ import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.node.Presence;
 import io.tallow.wire.runtime.Environment;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +77,8 @@ public final class ArbiterNode implements Replica {
 
   /** Four voters make no pacts. */
   @Override
-  public List<NodeIdentity> witnesses() {
-    return List.of();
+  public Witnesses witnesses() {
+    return new Witnesses(List.of(), Set.of());
   }
 
   private CompletableFuture<?> handle(Request<?> request) {

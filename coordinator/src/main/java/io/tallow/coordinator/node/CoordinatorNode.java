@@ -28,7 +28,6 @@ import io.tallow.wire.Codec;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.Metric;
-import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
@@ -47,6 +46,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -212,11 +212,15 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   }
 
   @Override
-  public List<NodeIdentity> witnesses() {
-    return committed.cluster().nodes(Role.DISK).stream()
-        .filter(disk -> !disk.draining())
-        .map(Node::identity)
-        .toList();
+  public Witnesses witnesses() {
+    return new Witnesses(
+        committed.cluster().nodes(Role.DISK).stream()
+            .filter(disk -> !disk.draining())
+            .map(Node::identity)
+            .toList(),
+        committed.cluster().nodes(Role.COORDINATOR).stream()
+            .map(node -> node.identity().host())
+            .collect(Collectors.toSet()));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tallow.coordinator.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.coordinator.consensus.Replica.Witnesses;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest.Pact;
@@ -28,13 +29,15 @@ final class Absences {
   private static final Duration REVIEW_OF_FEW_WITNESSES = Duration.ofSeconds(3);
 
   /** For a pact that can be ended without any one host, and so need not be put off. */
-  private static final Duration SHORT_ABSENCE = Duration.ofSeconds(2);
+  private static final Duration SHORT_ABSENCE = Duration.ofMillis(500);
+
+  private static final Duration PAUSE_BETWEEN_TRIES = Duration.ofSeconds(2);
 
   private final RaftConfig config;
   private final Loop loop;
   private final OldDiskGuard guard;
   private final PactWitnesses witnesses;
-  private final Supplier<CompletableFuture<List<NodeIdentity>>> disks;
+  private final Supplier<CompletableFuture<Witnesses>> disks;
   private final Map<String, Long> lastSeen = new HashMap<>();
   private final Map<String, Integer> exchanges = new HashMap<>();
   private final Set<String> gone = new HashSet<>();
@@ -50,7 +53,7 @@ final class Absences {
       Loop loop,
       OldDiskGuard guard,
       PactWitnesses witnesses,
-      Supplier<CompletableFuture<List<NodeIdentity>>> disks) {
+      Supplier<CompletableFuture<Witnesses>> disks) {
     this.config = config;
     this.loop = loop;
     this.guard = guard;
@@ -90,7 +93,7 @@ final class Absences {
         inTurn(() -> voidPact(name, barring));
       } else if (own == null && admitted && isLongAbsent(name, standing)) {
         inTurn(() -> chooseWitnesses().thenAccept(chosen -> leaveOut(name, chosen)));
-      } else if (own == null && admitted && isWorthTrying(member.getValue())) {
+      } else if (own == null && admitted && isWorthTrying(name, member.getValue())) {
         inTurn(() -> leaveOutEarly(name));
       } else if (own != null && standing.admitted()) {
         // No new pact can be made with a partner that has restarted since the review began.
@@ -138,40 +141,37 @@ final class Absences {
     }
   }
 
-  private boolean isWorthTrying(long lastSeenAt) {
+  private boolean isWorthTrying(String absent, long lastSeenAt) {
     long now = loop.nanoTime();
-    return now - lastSeenAt > SHORT_ABSENCE.toNanos() && now - reviewedAt > SHORT_ABSENCE.toNanos();
+    return (gone.contains(absent) || now - lastSeenAt > SHORT_ABSENCE.toNanos())
+        && now - reviewedAt > PAUSE_BETWEEN_TRIES.toNanos();
   }
 
   private CompletableFuture<Void> leaveOutEarly(String absent) {
-    return chooseWitnesses()
-        .thenCompose(chosen ->
-            isHarmless(absent, chosen)
-                .thenAccept(isHarmless -> {
-                  reviewedAt = loop.nanoTime();
-                  if (isHarmless) {
-                    leaveOut(absent, chosen);
-                  }
-                }));
+    return loop.adopt(disks.get())
+        .thenCompose(all ->
+            choose(all)
+                .thenCompose(chosen ->
+                    isHarmless(absent, chosen, all)
+                        .thenAccept(isHarmless -> {
+                          reviewedAt = loop.nanoTime();
+                          if (isHarmless) {
+                            leaveOut(absent, chosen);
+                          }
+                        })));
   }
 
   /** Whether the loss of this member's host would leave the other two no worse off for the pact. */
-  private CompletableFuture<Boolean> isHarmless(String absent, List<NodeIdentity> chosen) {
+  private CompletableFuture<Boolean> isHarmless(
+      String absent, List<NodeIdentity> chosen, Witnesses all) {
     if (chosen.size() == PactWitnesses.MOST) {
       return completedFuture(true);
     }
-    if (!chosen.isEmpty() && chosen.stream().noneMatch(this::sharesAMembersHost)) {
+    if (!chosen.isEmpty() && chosen.stream().noneMatch(all::sharesAMembersHost)) {
       return witnesses.doAllAnswer(chosen);
     }
     // A firewall refuses too, but then also for the disk node on that host.
-    return gone.contains(absent)
-        ? loop.adopt(disks.get()).thenCompose(witnesses::doAllAnswer)
-        : completedFuture(false);
-  }
-
-  private boolean sharesAMembersHost(NodeIdentity disk) {
-    return config.members().stream()
-        .anyMatch(member -> member.address().host().equals(disk.address().host()));
+    return gone.contains(absent) ? witnesses.doAllAnswer(all.disks()) : completedFuture(false);
   }
 
   private void leaveOut(String absent, List<NodeIdentity> chosen) {
@@ -204,15 +204,15 @@ final class Absences {
   }
 
   private CompletableFuture<List<NodeIdentity>> chooseWitnesses() {
-    return loop.adopt(disks.get())
-        .thenApply(
-            all -> all.stream().sorted(Comparator.comparing(this::sharesAMembersHost)).toList())
-        .thenCompose(witnesses::choose);
+    return loop.adopt(disks.get()).thenCompose(this::choose);
   }
 
-  /**
-   * Runs an exchange of Raft messages with a peer, which holds back a promise to shun that peer.
-   */
+  private CompletableFuture<List<NodeIdentity>> choose(Witnesses all) {
+    return witnesses.choose(
+        all.disks().stream().sorted(Comparator.comparing(all::sharesAMembersHost)).toList());
+  }
+
+  /** Hands a peer's message to Raft, which holds back a promise to shun that peer. */
   <T> CompletableFuture<T> during(String peer, Supplier<CompletableFuture<T>> exchange) {
     exchanges.merge(peer, 1, Integer::sum);
     return exchange.get().whenComplete((_, _) -> exchanges.merge(peer, -1, Integer::sum));

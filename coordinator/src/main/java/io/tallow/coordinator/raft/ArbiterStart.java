@@ -20,17 +20,20 @@ final class ArbiterStart {
   private ArbiterStart() {}
 
   /** Call it on the loop. It waits for two coordinators, since one may have an old disk. */
-  static CompletableFuture<Boolean> isVoter(RaftConfig config, Loop loop, Network network) {
+  static CompletableFuture<Boolean> isVoter(Loop loop, Network network, PeerAddresses addresses) {
     List<Standing> answers = new ArrayList<>();
     return CompletableFuture.allOf(
-            config.members().stream()
-                .map(peer -> network.call(peer.address(), new AskStanding(null), PATIENCE))
+            addresses.all().stream()
+                .map(peer -> network.call(peer, new AskStanding(null), PATIENCE))
                 .map(answer -> answer.thenAccept(answers::add))
                 .toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> FourVoters.areInForce(answers))
+        .handle((_, _) -> {
+          answers.forEach(answer -> addresses.learnFrom(answer, _ -> false));
+          return FourVoters.areInForce(answers);
+        })
         .thenCompose(isVoter ->
             isVoter || answers.size() >= 2
                 ? CompletableFuture.completedFuture(isVoter)
-                : loop.sleep(PAUSE).thenCompose(_ -> isVoter(config, loop, network)));
+                : loop.sleep(PAUSE).thenCompose(_ -> isVoter(loop, network, addresses)));
   }
 }

@@ -2,7 +2,6 @@ package io.tallow.coordinator.raft;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
@@ -17,9 +16,8 @@ import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Stamp;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +32,15 @@ final class EraNetwork implements Network {
   private final Network network;
   private final LongSupplier era;
   private final Runnable onOtherEra;
-  private final Map<String, Address> callers = new HashMap<>();
+  private final Consumer<Sender> onRefusal;
   private @Nullable Handler member;
 
-  /** {@code onOtherEra} runs whenever a peer refuses this member for its era. */
-  EraNetwork(Network network, LongSupplier era, Runnable onOtherEra) {
+  /**
+   * {@code onOtherEra} runs whenever a peer refuses this member for its era, and {@code onRefusal}
+   * hears of each peer whose question does not reach this member.
+   */
+  EraNetwork(Network network, LongSupplier era, Runnable onOtherEra, Consumer<Sender> onRefusal) {
+    this.onRefusal = onRefusal;
     this.network = network;
     this.era = era;
     this.onOtherEra = onOtherEra;
@@ -53,11 +55,6 @@ final class EraNetwork implements Network {
           case DeliverInEra(long theirs, Deliver delivery) -> pass(theirs, delivery);
           default -> pass(isFromAMember(request) ? 0 : era.getAsLong(), request);
         });
-  }
-
-  /** Where a peer last called from, since it may have moved and no member may run here yet. */
-  Address addressOf(Peer peer) {
-    return callers.getOrDefault(peer.name(), peer.address());
   }
 
   @Override
@@ -84,16 +81,16 @@ final class EraNetwork implements Network {
   }
 
   private CompletableFuture<?> pass(long theirs, Request<?> request) {
+    if (member != null && theirs == era.getAsLong()) {
+      return member.handle(request);
+    }
     if (request instanceof AskStanding question && question.sender() != null) {
-      Sender sender = question.sender();
-      callers.put(sender.name(), sender.address());
+      onRefusal.accept(question.sender());
     }
-    if (member == null) {
-      return failedFuture(new TallowException(ErrorCode.UNAVAILABLE, "the member is starting"));
-    }
-    return theirs == era.getAsLong()
-        ? member.handle(request)
-        : failedFuture(new TallowException(OTHER_ERA, "the member is in another era (S15)"));
+    return failedFuture(
+        member == null
+            ? new TallowException(ErrorCode.UNAVAILABLE, "the member is starting")
+            : new TallowException(OTHER_ERA, "the member is in another era (S15)"));
   }
 
   @SuppressWarnings("unchecked") // Each is answered as the request inside it is.

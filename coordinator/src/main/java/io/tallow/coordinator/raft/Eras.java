@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +61,7 @@ final class Eras {
   private final RaftConfig config;
   private final Loop loop;
   private final Network direct;
+  private final PeerAddresses addresses;
   private final EraNetwork network;
   private final EraFiles files;
   private final Consumer<Throwable> onFailure;
@@ -72,13 +74,25 @@ final class Eras {
   private boolean isChecking;
 
   /** The loop is that of the traffic between members. */
-  Eras(RaftConfig config, Loop loop, Network direct, Consumer<Throwable> onFailure) {
+  Eras(
+      RaftConfig config,
+      Loop loop,
+      Network direct,
+      PeerAddresses addresses,
+      Predicate<String> isPresent,
+      Consumer<Throwable> onFailure) {
+    this.addresses = addresses;
     this.config = config;
     this.loop = loop;
     this.direct = direct;
     this.onFailure = onFailure;
     files = new EraFiles(config.folder());
-    network = new EraNetwork(direct, this::era, this::checkIfAbandoned);
+    network =
+        new EraNetwork(
+            direct,
+            this::era,
+            this::checkIfAbandoned,
+            caller -> addresses.learnFrom(caller, isPresent));
   }
 
   /** Carries the member's traffic. */
@@ -272,7 +286,7 @@ final class Eras {
     return CompletableFuture.allOf(
             config.others().stream()
                 .map(peer ->
-                    ask(network.addressOf(peer))
+                    ask(addresses.of(peer.name()))
                         .thenAccept(answer -> answers.put(peer.name(), answer)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> answers);

@@ -1,7 +1,7 @@
 package io.tallow.coordinator.raft;
 
+import io.tallow.coordinator.consensus.Replica.Witnesses;
 import io.tallow.wire.Address;
-import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.netty.DurableFiles;
@@ -174,7 +174,7 @@ final class LocalMember implements Voter {
   }
 
   @Override
-  public CompletableFuture<List<NodeIdentity>> witnesses() {
+  public CompletableFuture<Witnesses> witnesses() {
     return feed.witnesses();
   }
 

@@ -3,6 +3,7 @@ package io.tallow.coordinator.raft;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.Sender;
+import io.tallow.wire.RaftRequest.Standing;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,15 +19,17 @@ import org.slf4j.LoggerFactory;
 final class PeerAddresses {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAddresses.class);
 
+  private final String self;
   private final Map<String, Address> addresses = new ConcurrentHashMap<>();
 
-  /** Where others have reached a member, until it calls. */
+  /** Where a member that does not answer here was last seen, until a call of its is accepted. */
   private final Map<String, Address> reported = new ConcurrentHashMap<>();
 
   private final Map<String, Long> bootIds = new HashMap<>();
   private final Set<Long> replaced = new HashSet<>();
 
   PeerAddresses(RaftConfig config) {
+    self = config.name();
     for (Peer peer : config.others()) {
       addresses.put(peer.name(), peer.address());
     }
@@ -49,8 +53,26 @@ final class PeerAddresses {
     return addresses.keySet();
   }
 
-  /** Takes a peer's word for a member that does not answer here. */
-  void seenAt(String member, Address address) {
+  /** Two members that have both moved can only find each other through a third. */
+  void learnFrom(Standing third, Predicate<String> isPresent) {
+    for (String name : third.reaches()) {
+      if (!name.equals(self) && !isPresent.test(name)) {
+        third.addressOf(name).ifPresent(address -> seenAt(name, address));
+      }
+    }
+  }
+
+  /**
+   * Takes the word of a coordinator that is not served: it is in another era, or this one starts.
+   */
+  void learnFrom(Sender refused, Predicate<String> isPresent) {
+    String name = refused.name();
+    if (!name.equals(RaftConfig.ARBITER) && addresses.containsKey(name) && !isPresent.test(name)) {
+      seenAt(name, refused.address());
+    }
+  }
+
+  private void seenAt(String member, Address address) {
     if (member.equals(RaftConfig.ARBITER)) {
       addresses.putIfAbsent(member, address);
     }

@@ -38,6 +38,7 @@ final class PeerLink {
   private final RaftConfig config;
   private final Loop loop;
   private final Network network;
+  private final PeerAddresses addresses;
   private final OldDiskGuard guard;
   private volatile @Nullable PeerWatch peers;
   private volatile boolean closed;
@@ -45,7 +46,8 @@ final class PeerLink {
   private @Nullable Voter self;
   private boolean diskStalled;
 
-  PeerLink(RaftConfig config, Loop loop, Network network) {
+  PeerLink(RaftConfig config, Loop loop, Network network, PeerAddresses addresses) {
+    this.addresses = addresses;
     this.config = config;
     this.loop = loop;
     this.network = network;
@@ -55,7 +57,8 @@ final class PeerLink {
   /** Gives false for an arbiter that has yet to be added to the group. */
   CompletableFuture<Boolean> isVoter() {
     if (config.isArbiter() && Files.notExists(LocalMember.fourVotersFile(config))) {
-      loop.execute(() -> ArbiterStart.isVoter(config, loop, network).thenAccept(isVoter::complete));
+      loop.execute(
+          () -> ArbiterStart.isVoter(loop, network, addresses).thenAccept(isVoter::complete));
     } else {
       isVoter.complete(true);
     }
@@ -67,7 +70,7 @@ final class PeerLink {
   }
 
   void open(Voter member, Consumer<Contenders> afterEachAnswer) {
-    var watch = new PeerWatch(config, loop, network, guard, member, afterEachAnswer);
+    var watch = new PeerWatch(config, loop, network, addresses, guard, member, afterEachAnswer);
     peers = watch;
     loop.execute(() -> {
       self = member;
@@ -152,8 +155,7 @@ final class PeerLink {
                       .plus(watch.patienceWith(peer))
                       .plusSeconds(message.length / SLOWEST_BYTES_A_SECOND);
               CompletableFuture<Delivered> reply =
-                  watch.exchange(
-                      peer, () -> network.call(watch.addresses().of(peer), delivery, limit));
+                  watch.send(peer, () -> network.call(addresses.of(peer), delivery, limit));
               return kind == Kind.VOTE ? watch.candidacy().votes().timed(reply) : reply;
             },
             loop);

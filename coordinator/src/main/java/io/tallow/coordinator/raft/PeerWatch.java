@@ -80,6 +80,7 @@ final class PeerWatch {
       RaftConfig config,
       Loop loop,
       Network network,
+      PeerAddresses addresses,
       OldDiskGuard guard,
       Voter self,
       Consumer<Contenders> afterEachAnswer) {
@@ -90,7 +91,7 @@ final class PeerWatch {
     this.self = self;
     this.afterEachAnswer = afterEachAnswer;
     sender = new Sender(config.name(), config.address(), self.bootId());
-    addresses = new PeerAddresses(config);
+    this.addresses = addresses;
     witnesses = new PactWitnesses(network);
     absences = new Absences(config, loop, guard, witnesses, self::witnesses);
     patience = new Patience(loop::nanoTime);
@@ -204,12 +205,25 @@ final class PeerWatch {
     return addresses;
   }
 
-  /** Runs an exchange of Raft messages, unless this member has promised to shun that peer. */
-  <T> CompletableFuture<T> exchange(String peer, Supplier<CompletableFuture<T>> exchange) {
+  /** Takes a peer's Raft message, unless this member has promised to shun that peer. */
+  <T> CompletableFuture<T> receive(String peer, Supplier<CompletableFuture<T>> message) {
+    return unlessShunned(peer, () -> absences.during(peer, message));
+  }
+
+  /**
+   * Sends one. A call to a silent peer lasts seconds, so it holds back no promise. Its reply is
+   * dropped instead, as the network might have done.
+   */
+  <T> CompletableFuture<T> send(String peer, Supplier<CompletableFuture<T>> call) {
+    return unlessShunned(peer, call)
+        .thenCompose(reply -> unlessShunned(peer, () -> completedFuture(reply)));
+  }
+
+  private <T> CompletableFuture<T> unlessShunned(String peer, Supplier<CompletableFuture<T>> step) {
     return guard.shuns(peer)
         ? CompletableFuture.failedFuture(
             new TallowException(ErrorCode.UNAVAILABLE, peer + " is left out (S15)"))
-        : absences.during(peer, exchange);
+        : step.get();
   }
 
   Standing ownStanding() {
@@ -378,7 +392,8 @@ final class PeerWatch {
     present.put(peer, standing);
     latest.put(peer, standing);
     answeredAt.put(peer, loop.nanoTime());
-    learnAddresses(standing);
+    addresses.learnFrom(standing, this::isPresent);
+    pollNewPeers();
     if (areFourVoters() || (self.listsArbiter() && guard.knowsFloor())) {
       guard.reportedAmongFour(latest.values(), ownStanding());
       guard.windUpPacts(peer, standing);
@@ -397,16 +412,6 @@ final class PeerWatch {
     if (standing.leaderLost()) {
       considerSucceeding();
     }
-  }
-
-  /** Two members that have both moved can only find each other through a third. */
-  private void learnAddresses(Standing third) {
-    for (String name : third.reaches()) {
-      if (!name.equals(config.name()) && !isPresent(name)) {
-        third.addressOf(name).ifPresent(address -> addresses.seenAt(name, address));
-      }
-    }
-    pollNewPeers();
   }
 
   /** The present peers, but for an arbiter that has yet to be added. */

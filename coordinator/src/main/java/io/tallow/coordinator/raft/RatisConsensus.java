@@ -65,9 +65,14 @@ public final class RatisConsensus implements Consensus {
       Consumer<Throwable> onFailure) {
     this.config = config;
     this.loop = loop;
-    this.eras = new Eras(config, peerLoop, peerNetwork, onFailure);
-    this.link = new PeerLink(config, peerLoop, eras.network());
+    var addresses = new PeerAddresses(config);
+    this.eras = new Eras(config, peerLoop, peerNetwork, addresses, this::isPresent, onFailure);
+    this.link = new PeerLink(config, peerLoop, eras.network(), addresses);
     this.onFailure = onFailure;
+  }
+
+  private boolean isPresent(String peer) {
+    return link.isPresent(peer);
   }
 
   @Override

@@ -66,7 +66,7 @@ final class RatisReceiver implements Network.Handler {
           refuse("this member knows no eras");
       case Deliver delivery ->
           peers.accept(delivery.sender())
-              ? peers.exchange(delivery.sender().name(), () -> tryToDeliver(delivery))
+              ? peers.receive(delivery.sender().name(), () -> tryToDeliver(delivery))
               : refuse(REPLACED);
     };
   }

@@ -1,14 +1,13 @@
 package io.tallow.coordinator.raft;
 
 import io.tallow.coordinator.consensus.Replica;
-import io.tallow.wire.NodeIdentity;
+import io.tallow.coordinator.consensus.Replica.Witnesses;
 import io.tallow.wire.runtime.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -76,7 +75,7 @@ final class ReplicaFeed extends BaseStateMachine {
     this.admitted = config.isAlone();
   }
 
-  CompletableFuture<List<NodeIdentity>> witnesses() {
+  CompletableFuture<Witnesses> witnesses() {
     return CompletableFuture.supplyAsync(replica::witnesses, loop);
   }
 

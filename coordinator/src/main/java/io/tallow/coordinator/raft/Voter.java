@@ -1,7 +1,7 @@
 package io.tallow.coordinator.raft;
 
+import io.tallow.coordinator.consensus.Replica.Witnesses;
 import io.tallow.wire.Address;
-import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
 import java.io.IOException;
@@ -67,7 +67,7 @@ interface Voter {
   Optional<Long> firstUnsynced();
 
   /** The disk nodes that can witness a pact. The result may complete on any thread. */
-  CompletableFuture<List<NodeIdentity>> witnesses();
+  CompletableFuture<Witnesses> witnesses();
 
   Standing standing(
       boolean leaderLost,

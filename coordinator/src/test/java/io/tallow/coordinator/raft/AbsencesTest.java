@@ -3,6 +3,7 @@ package io.tallow.coordinator.raft;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.consensus.Replica.Witnesses;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.node.DiskNode;
@@ -36,7 +37,12 @@ class AbsencesTest {
       List.of(onHostOf("a", "holder"), onHostOf("b", "partner"), onHostOf("c", "absent"));
   private final RaftConfig config = new RaftConfig("holder", members, Path.of("unused"), 1);
   private final Absences absences =
-      new Absences(config, holder.loop(), guard, witnesses, () -> completedFuture(disks));
+      new Absences(
+          config,
+          holder.loop(),
+          guard,
+          witnesses,
+          () -> completedFuture(new Witnesses(disks, Set.of("a", "b", "c"))));
   private Pact first;
 
   private void makeAPact() {
@@ -164,6 +170,16 @@ class AbsencesTest {
     assertThat(guard.pact().witnessNames()).containsExactly("a2", "b2", "c2");
   }
 
+  /** As in containers, or on hosts with several network cards. */
+  @Test
+  void aWitnessWithAnAddressOfItsOwnMayStillShareAMembersHost() {
+    Stream.of("a", "b", "c").forEach(host -> startDisk("beside-" + host, host, null));
+
+    hearThePartnerFor(Duration.ofSeconds(40));
+
+    assertThat(guard.pact()).isNull();
+  }
+
   private void hearThePartnerFor(Duration time) {
     for (long poll = 0; poll < time.dividedBy(POLL); poll++) {
       hearThePartner(true);
@@ -191,8 +207,12 @@ class AbsencesTest {
   }
 
   private void startDisk(String name, String rack) {
+    startDisk(name, name, rack);
+  }
+
+  private void startDisk(String name, String host, String rack) {
     Environment own = world.machine(name).boot();
-    var self = new NodeIdentity(name, Role.DISK, name, world.machine(name).address(), 1, rack);
+    var self = new NodeIdentity(name, Role.DISK, host, world.machine(name).address(), 1, rack);
     var client =
         new CoordinatorClient(own.loop(), own.network(), List.of(members.getFirst().address()));
     world.await(new DiskNode(own, self, client, DiskSettings.SMALL).start());

@@ -170,6 +170,24 @@ class ArbiterTest {
   }
 
   @Test
+  void aFirstArbiterFindsCoordinatorsThatHaveMoved() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      List<String> words = group.commit("word", 3);
+      for (Node node : group.nodes.subList(1, 3)) {
+        group.settle();
+        node.stop();
+        node.moveToANewAddress();
+        node.start();
+      }
+      group.settle();
+
+      Node arbiter = group.addArbiter();
+
+      await(() -> arbiter.words.equals(words));
+    }
+  }
+
+  @Test
   void getsNoVoteUntilItIsApartFromTheCoordinators() throws Exception {
     try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
       group.arbiterIsApart = false;

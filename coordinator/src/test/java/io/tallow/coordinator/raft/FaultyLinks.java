@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /** Cuts the links between members, and loses, delays and repeats their messages. */
 final class FaultyLinks {
@@ -30,6 +31,20 @@ final class FaultyLinks {
   private final Map<Address, Duration> distances = new ConcurrentHashMap<>();
   private volatile Random noise;
   private volatile boolean isRestless;
+
+  private volatile BiPredicate<Address, Request<?>> isHeld = (_, _) -> false;
+  private final CompletableFuture<Void> release = new CompletableFuture<>();
+  private volatile boolean holdsAReply;
+
+  /** A member's replies to matching calls arrive only once the result is completed. */
+  CompletableFuture<Void> holdReplies(Address member, Predicate<Request<?>> which) {
+    isHeld = (to, request) -> to.equals(member) && which.test(request);
+    return release;
+  }
+
+  boolean holdsAReply() {
+    return holdsAReply;
+  }
 
   /** Calls fail in this direction only. */
   void cut(Address from, Address to) {
@@ -98,6 +113,13 @@ final class FaultyLinks {
         if ((jammed.contains(self) || jammed.contains(to))
             && Layout.of(Request.class).toBytes(request).length > LARGE_BYTES) {
           return loop.sleep(timeout).thenCompose(_ -> lost());
+        }
+        if (isHeld.test(to, request)) {
+          return real.call(to, request, timeout)
+              .thenCompose(reply -> {
+                holdsAReply = true;
+                return release.thenApplyAsync(_ -> reply, loop);
+              });
         }
         if (isRestless) {
           return real.call(to, request, timeout).thenApply(FaultyLinks::restless);

@@ -32,6 +32,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,7 +96,7 @@ final class RaftGroupFixture implements AutoCloseable {
     return nodes.getLast();
   }
 
-  /** Starts stand-ins for disk nodes, each on a host of its own. */
+  /** Starts stand-ins for disk nodes, each on another host. The first three hosts have members. */
   void addWitnesses(int count) throws IOException {
     for (int i = 0; i < count; i++) {
       witnesses.add(new Witness("disk" + i));
@@ -348,15 +349,22 @@ final class RaftGroupFixture implements AutoCloseable {
     }
 
     boolean vouches() {
+      return stands(standing ->
+          standing.pact() != null
+              && standing.pact().vouches()
+              && PactWitnesses.of(standing.pact()).size() == witnesses.size());
+    }
+
+    boolean hasPromised() {
+      return stands(standing -> standing.promise() != 0);
+    }
+
+    private boolean stands(Predicate<RaftRequest.Standing> condition) {
       var ask = new RaftRequest.AskStanding(null);
       return CompletableFuture.supplyAsync(
               () -> network.call(peer.address(), ask, Duration.ofSeconds(5)), peerLoop)
           .thenCompose(reply -> reply)
-          .handle((standing, _) ->
-              standing != null
-                  && standing.pact() != null
-                  && standing.pact().vouches()
-                  && PactWitnesses.of(standing.pact()).size() == witnesses.size())
+          .handle((standing, _) -> standing != null && condition.test(standing))
           .join();
     }
 
@@ -403,8 +411,9 @@ final class RaftGroupFixture implements AutoCloseable {
     }
 
     @Override
-    public List<NodeIdentity> witnesses() {
-      return witnesses.stream().map(witness -> witness.identity).toList();
+    public Witnesses witnesses() {
+      List<NodeIdentity> disks = witnesses.stream().map(witness -> witness.identity).toList();
+      return new Witnesses(disks, Set.of("disk0", "disk1", "disk2"));
     }
 
     @Override

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import io.tallow.coordinator.raft.RaftGroupFixture.Node;
+import io.tallow.wire.RaftRequest;
+import io.tallow.wire.Request;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -227,7 +230,7 @@ class RatisConsensusTest {
   @ExpectedToFail(
       value = "a member cannot know that its disk is current",
       withExceptions = AssertionError.class)
-  void aMemberRestartsSoonAfterAnotherHasStopped() throws Exception {
+  void aMemberRestartsJustAsAnotherStops() throws Exception {
     assertLeaderWithoutTheThirdAfterRestartOf(1);
   }
 
@@ -239,16 +242,46 @@ class RatisConsensusTest {
     assertLeaderWithoutTheThirdAfterRestartOf(2);
   }
 
+  @Test
+  void aPactWaitsForNoCallToTheAbsentMemberAndDropsItsLateReply() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      group.addWitnesses(4);
+      Node leader = group.settle();
+      Node absent = group.followersOf(leader).getFirst();
+      Node partner = group.followersOf(leader).getLast();
+      group.links.lose(
+          leader.address(), (to, call) -> to.equals(partner.address()) && carriesTheWord(call));
+      CompletableFuture<Void> replies =
+          group.links.holdReplies(absent.address(), RatisConsensusTest::carriesTheWord);
+      leader.proposeWithoutWaiting("late");
+      await(group.links::holdsAReply);
+      group.followersOf(absent).forEach(absent::cutOffFrom);
+
+      await(leader::hasPromised);
+      replies.complete(null);
+      Thread.sleep(500);
+
+      assertThat(leader.words).doesNotContain("late");
+    }
+  }
+
+  private static boolean carriesTheWord(Request<?> call) {
+    return call instanceof RaftRequest.Deliver delivery
+        && new String(delivery.message(), StandardCharsets.ISO_8859_1).contains("late");
+  }
+
   private void assertLeaderWithoutTheThirdAfterRestartOf(int restarted) throws Exception {
     try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
       group.addWitnesses(4);
       group.commit("word", 5);
       Node absent = group.followersOf(group.settle()).getFirst();
-      absent.stop();
       List<Node> pair = group.followersOf(absent).subList(0, restarted);
+      pair.forEach(node -> group.followersOf(node).forEach(node::cutOffFrom));
+      absent.stop();
       for (Node node : pair) {
         node.stop();
       }
+      group.links.heal();
       for (Node node : pair) {
         node.start();
       }

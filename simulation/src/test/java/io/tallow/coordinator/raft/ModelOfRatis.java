@@ -2,11 +2,11 @@ package io.tallow.coordinator.raft;
 
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
+import io.tallow.coordinator.consensus.Replica.Witnesses;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
-import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest.Kind;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
@@ -77,7 +77,7 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
     this.disk = disk;
     this.group = group;
     log = disk.log;
-    link = new PeerLink(config, loop, network);
+    link = new PeerLink(config, loop, network, new PeerAddresses(config));
     bootId = loop.random().nextLong();
     handedOverAt = loop.nanoTime() - 2 * SECOND;
   }
@@ -589,7 +589,7 @@ final class ModelOfRatis implements Consensus, Voter, Voter.Inbox {
   }
 
   @Override
-  public CompletableFuture<List<NodeIdentity>> witnesses() {
+  public CompletableFuture<Witnesses> witnesses() {
     return CompletableFuture.completedFuture(replica.witnesses());
   }
 

@@ -33,9 +33,8 @@ final class ArbiterRemovalTest {
   }
 
   @Test
-  void oneThatGetsAVoteDuringItsRemovalStays() {
-    stage.atCommit(
-        () -> stage.running("remove_node") != null, () -> stage.consensus.countsAnArbiter = true);
+  void oneThatVotesStays() {
+    stage.consensus.countsAnArbiter = true;
 
     assertThat(stage.run(REMOVAL).failure().message()).contains("count on the arbiter's vote");
 

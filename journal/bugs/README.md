@@ -88,7 +88,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A DELETE judged new rows by an old subquery](a-delete-judged-new-rows-by-an-old-subquery.md) (`CorrectionsBesideWritersTest`)
 - [A delete made a merged row a duplicate](a-delete-made-a-merged-row-a-duplicate.md) (`LocksTest`)
 - [A DELETE of all rows counted too few](a-delete-of-all-rows-counted-too-few.md) (`EmptyingTest`)
-- [A DELETE of all rows in a block is final](a-delete-of-all-rows-in-a-block-is-final.md)
+- [A DELETE of all rows in a block was final](a-delete-of-all-rows-in-a-block-is-final.md) (`EmptiedInBlockTest`)
 - [A DELETE read two states of a table](a-delete-read-two-states-of-a-table.md) (`HalfSettledTest`)
 - [A DELETE that ignored its cancel](a-delete-that-ignored-its-cancel.md) (`OneOutcomeTest`)
 - [A DELETE through an ambiguous name](a-delete-through-an-ambiguous-name.md) (`StatedMeaningTest`)

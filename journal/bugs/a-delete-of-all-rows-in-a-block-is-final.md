@@ -1,22 +1,25 @@
-# A DELETE of all rows in a block is final
+# A DELETE of all rows in a block was final
 
-**Found by** a model-run outside check of clients' histories. It is still open.
+**Found by** a model-run outside check of clients' histories.
 
-**How it shows.** After `BEGIN; DELETE FROM assets; COMMIT` on a table without a time, `UNDROP` finds nothing.
+**How it showed.** After `BEGIN; DELETE FROM assets; COMMIT` on a table without a time, `UNDROP` found nothing. Drivers that do not commit by themselves send every `DELETE` like that.
 
 **Cause.** Such a block lists the rows that it deletes. Only a truncation keeps a table's regions.
 
-**Tried.** We ran the same transactions with `TRUNCATE` in its place, which is what the statement would have to become. A block then fails with 40001 if another client adds any row before its commit, where with `DELETE` it commits and that row stays.
-So reloads that work today would be refused.
+**Fix.** The commit writes the deleted rows to a staged table, which the leader keeps as if a truncation had taken it. `UNDROP` accepts a table whose objects hold only deleted rows as empty.
+A first version was undone, since a model-run outside test found three faults in it:
 
-**Built and undone.** The commit wrote the deleted rows to a staged table, which the leader kept as if it had been truncated. A model-run outside test found that worse than the bug:
+| Fault | Now |
+|---|---|
+| The copy used up the quotas of series and samples, so some reloads could not commit | It is not metered |
+| After the block had dropped a column, the copy showed that column as NULL | The kept table lacks that column, as after the same statements outside a block |
+| The copy lacked the buckets of expired rows | Only tables without a time are copied, and those have no buckets |
 
-- The copy was a client's write, so it used up the quotas of series and samples, and some reloads could no longer commit.
-- If the block had dropped a column first, the copy lacked its values, and `UNDROP` brought back rows that nobody had written.
+So the `DELETE` stays final for a table with a time that its block has altered, as the manual says. A leader of 0.6.0 ignores the copy.
 
-The copy also lacked the buckets of expired rows. A right fix has the owners keep their objects, in place of a write.
+**Cost.** Each such commit makes one more table and writes the rows once more. The copy takes room in the catalog for the undrop window, and the commit is refused if there is none, as a `DELETE` outside a block is.
 
-**Not built.** The commit could truncate only if the table had no other write, and list the rows otherwise. But then the promise would still fail on a busy table.
-Keeping a copy of the regions beside the live ones needs a new kind of dropped table, and so a new cluster version.
+**Other ways.** With `TRUNCATE` in its place, a block fails with 40001 if another client adds any row before its commit, so reloads that work would be refused.
+Truncating only if the table had no other write would fail on a busy table. Having the owners keep their objects needs a new kind of dropped table.
 
-**Test.** `known-issues/procedures/delete_of_all_rows_in_transaction_is_final.py`.
+**Test.** `EmptiedInBlockTest`.

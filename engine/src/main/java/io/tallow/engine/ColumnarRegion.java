@@ -583,6 +583,11 @@ final class ColumnarRegion implements RegionStore, HeirStore {
   }
 
   @Override
+  public boolean hasMasks() {
+    return !versions.current().manifest.corrections().masks().isEmpty();
+  }
+
+  @Override
   public boolean hasForeignStage(TableSchema schema) {
     Corrections.Staged staged = versions.current().manifest.corrections().staged();
     return staged != null && staged.tableId() != schema.id();

@@ -148,6 +148,9 @@ public interface RegionStore {
   /** Whether the staged correction came with another table's objects, and so never takes effect. */
   boolean hasForeignStage(TableSchema schema);
 
+  /** Tells whether its objects hold values that corrections have removed. */
+  boolean hasMasks();
+
   /** Tells whether it should compact before another correction, to free the memory of masks. */
   boolean hasTooManyMasks();
 

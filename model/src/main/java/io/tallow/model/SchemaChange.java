@@ -188,6 +188,7 @@ public sealed interface SchemaChange {
    * @param rowsPlusOne if the block is one statement, the count for its repeats, which its
    *     procedure's result keeps. It is one more than the rows, since 0 means unknown.
    * @param sender null if the block goes on without its client
+   * @param copies null unless it deletes all rows of a table
    */
   @Since(5)
   record Block(
@@ -196,15 +197,20 @@ public sealed interface SchemaChange {
       List<SeenTable> seen,
       @Since(value = 5, hint = true) long databaseId,
       @Since(value = 5, hint = true) long rowsPlusOne,
-      @Since(value = 5, hint = true) @Nullable Sender sender)
+      @Since(value = 5, hint = true) @Nullable Sender sender,
+      @Since(value = 7, hint = true) @Nullable List<Copy> copies)
       implements SchemaChange {
     /** The gateway to ask whether the client still waits, and its name for the statement. */
     @Since(5)
     public record Sender(String host, int port, long statement) {}
 
+    /** A staged table with the rows that the block deletes from another, to be kept for UNDROP. */
+    @Since(7)
+    public record Copy(long tableId, String staged) {}
+
     public Block(
         String database, List<SchemaChange> changes, List<SeenTable> seen, long databaseId) {
-      this(database, changes, seen, databaseId, 0, null);
+      this(database, changes, seen, databaseId, 0, null, null);
     }
 
     public Block(String database, List<SchemaChange> changes, List<SeenTable> seen) {
@@ -212,11 +218,19 @@ public sealed interface SchemaChange {
     }
 
     public Block reporting(long rows) {
-      return new Block(database, changes, seen, databaseId, rows + 1, sender);
+      return new Block(database, changes, seen, databaseId, rows + 1, sender, copies);
     }
 
     public Block from(Sender gateway) {
-      return new Block(database, changes, seen, databaseId, rowsPlusOne, gateway);
+      return new Block(database, changes, seen, databaseId, rowsPlusOne, gateway, copies);
+    }
+
+    public Block keeping(List<Copy> made) {
+      return new Block(database, changes, seen, databaseId, rowsPlusOne, sender, made);
+    }
+
+    public List<Copy> allCopies() {
+      return copies == null ? List.of() : copies;
     }
 
     /** A single statement, which acts on whatever has its names when its turn comes. */

@@ -71,9 +71,10 @@ final class ProcedureWork {
       case RegionRequest.ReportRollups report ->
           CompletableFuture.completedFuture(rollupsOf(report.regions()));
       case RegionRequest.SampleKeys sample -> {
-        long[] keys = require(sample.region(), RegionState.SERVING).store().sampleKeys();
-        yield CompletableFuture.completedFuture(
-            new RegionRequest.Keys(Arrays.stream(keys).boxed().toList()));
+        Region region = require(sample.region(), RegionState.SERVING);
+        List<Long> keys = Arrays.stream(region.store().sampleKeys()).boxed().toList();
+        yield Emptiness.isCertain(region, services)
+            .thenApply(isEmpty -> new RegionRequest.Keys(isEmpty ? List.of() : keys));
       }
       case RegionRequest.WarmUp warmUp ->
           briefer.warmUp(require(warmUp.region(), RegionState.SERVING), warmUp.node());
@@ -155,6 +156,15 @@ final class ProcedureWork {
   }
 
   private CompletableFuture<RegionRequest.HandedDown> link(Region parent, List<Long> children) {
+    // Only UNDROP asks without children, and only it cares whether rows are left.
+    return children.isEmpty()
+        ? Emptiness.isCertain(parent, services)
+            .thenCompose(isEmpty -> link(parent, children, isEmpty))
+        : link(parent, children, false);
+  }
+
+  private CompletableFuture<RegionRequest.HandedDown> link(
+      Region parent, List<Long> children, boolean isEmpty) {
     Placement placement = parent.spec().placement();
     List<ObjectName> objects = parent.store().liveObjects();
     List<ObjectName> local =
@@ -164,7 +174,7 @@ final class ProcedureWork {
         new RegionRequest.HandedDown(
             placement.version(),
             manifest,
-            objects.stream().allMatch(object -> object.equals(manifest)),
+            isEmpty || objects.stream().allMatch(object -> object.equals(manifest)),
             parent.store().storedBytes());
     long parentId = parent.spec().regionId();
     return CompletableFuture.allOf(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallow.coordinator.procedures.ChangeTables.Prepared;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
+import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.draft.DraftTable;
 import io.tallow.model.draft.SchemaEditor;
@@ -27,6 +28,7 @@ final class BlockCommit {
     dropped = new DroppedTables(context, plan.draft().databaseId());
     nextId = context.state().nextId();
     plan.ended().forEach(this::end);
+    plan.copies().forEach(this::keep);
     prepared.forEach(this::show);
     plan.nextVersions().forEach(next -> changes.add(new Change.TableAltered(next)));
     plan.tablesWithRows()
@@ -48,6 +50,21 @@ final class BlockCommit {
     TableSchema staged = plan.stagedFor(table);
     takeRegions(table, staged == null ? 0 : staged.id());
     changes.add(new Change.TableRemoved(table.schema().id()));
+  }
+
+  /** The copy's regions are kept as if a truncation had taken them from the table. */
+  private void keep(SchemaChange.Block.Copy copy) {
+    DraftTable table = requireNonNull(plan.draft().touched(copy.tableId()));
+    TableSchema staged = plan.staged(copy.staged(), table);
+    TableSchema former =
+        SchemaEditor.withFieldsOf(requireNonNull(table.origin()), staged.columns());
+    changes.addAll(
+        dropped.takeRegions(
+            SchemaEditor.heirOf(former, staged.id(), table.schema().name()),
+            copy.tableId(),
+            false,
+            nextId++));
+    changes.add(new Change.TableRemoved(staged.id()));
   }
 
   /** The rows are kept under the name by which the block last knew them. */

@@ -65,11 +65,13 @@ final class BlockPlan {
   private final Committed committed;
   private final CatalogDraft draft;
   private final boolean needsClient;
+  private final List<SchemaChange.Block.Copy> copies;
   private final Map<Long, Revision> revisions = new LinkedHashMap<>();
   private final List<TableSchema> nextVersions = new ArrayList<>();
 
   BlockPlan(Context context, SchemaChange.Block block) {
     needsClient = block.sender() != null;
+    copies = block.allCopies();
     committed = new Committed(context, context.catalog().database(block.database()).id());
     draft =
         context
@@ -141,8 +143,16 @@ final class BlockPlan {
   /** The staged table that takes this one's place, if there is one. */
   @Nullable TableSchema stagedFor(DraftTable table) {
     String name = table.staged();
-    TableSchema staged = name == null ? null : committed.table(name);
-    if (name != null && staged == null) {
+    return name == null ? null : staged(name, table);
+  }
+
+  List<SchemaChange.Block.Copy> copies() {
+    return copies;
+  }
+
+  TableSchema staged(String name, DraftTable table) {
+    TableSchema staged = committed.table(name);
+    if (staged == null) {
       throw SeenTable.conflict(
           "the rows for \""
               + table.schema().name()

@@ -92,9 +92,13 @@ public final class SchemaChanges {
     List<SchemaChange> changes = block.changes();
     Task first = new ChangeTables.Plan(block);
     String type = typeOf(changes.size() == 1 ? changes.getFirst() : block);
+    Stream<String> names =
+        Stream.concat(
+            changes.stream().flatMap(SchemaChanges::namesIn),
+            block.allCopies().stream().map(SchemaChange.Block.Copy::staged));
     return changes.stream().anyMatch(SchemaChanges::changesView)
         ? onDatabase(type, block, first)
-        : onTables(type, block, changes.stream().flatMap(SchemaChanges::namesIn).toList(), first);
+        : onTables(type, block, names.toList(), first);
   }
 
   private static boolean changesView(SchemaChange change) {

@@ -261,7 +261,10 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<?> write(TableSchema table, InsertedRows rows) {
-    var goal = principal.isOfAlerts() ? InsertEncoder.Goal.RECORD : InsertEncoder.Goal.STORE;
+    var goal =
+        principal.isOfAlerts() || !rows.areMetered()
+            ? InsertEncoder.Goal.RECORD
+            : InsertEncoder.Goal.STORE;
     CompletableFuture<?> written = write(new InsertEncoder(table, rows, goal));
     // The commit that follows a long load within one request needs time of its own.
     return StagedName.is(table.name()) ? written.thenRun(statement()::noteWork) : written;

@@ -174,6 +174,18 @@ public final class NetRows {
         tags.stream().map(Column::id).toList(), inScan, inScan, edits, expired, null, false, null);
   }
 
+  /** The stored rows that it updates or deletes, as it found them, each by its columns' ids. */
+  public List<Map<Integer, Constant>> formerRows() {
+    List<Map<Integer, Constant>> rows = new ArrayList<>();
+    byKey.forEach((key, row) -> {
+      if (row.committed != null) {
+        rows.add(new TreeMap<>(row.committed));
+        rows.getLast().putAll(key);
+      }
+    });
+    return rows;
+  }
+
   private List<Column> committedColumns(ColumnRole role) {
     return table.columns().stream()
         .filter(column -> column.role() == role && column.id() < firstAddedId)

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Works out a table's first or next version, or throws the error that a user should see. */
@@ -100,6 +101,17 @@ public final class SchemaEditor {
     var editor = new SchemaEditor(old);
     var _ = editor.applyAll(actions, old);
     return editor.result(old);
+  }
+
+  /** Returns the table without the fields whose ids none of some columns has. */
+  public static TableSchema withFieldsOf(TableSchema table, List<Column> columns) {
+    Set<Integer> ids = columns.stream().map(Column::id).collect(Collectors.toSet());
+    return edit(
+        table,
+        table.fields().stream()
+            .filter(field -> !field.isHidden() && !ids.contains(field.id()))
+            .<AlterAction>map(field -> new AlterAction.DropColumn(field.name(), false))
+            .toList());
   }
 
   /** Decides which hidden rows stay gone when a table gets another TTL. */

@@ -71,6 +71,7 @@ public final class Block {
   private final List<Entry> entries = new ArrayList<>();
   private final StagedTables staged = new StagedTables();
   private final RemovedRows removed = new RemovedRows();
+  private final EmptiedTables emptied = new EmptiedTables();
 
   /** The tables whose rows were copied after the block had altered them. */
   private final Set<Long> copied = new HashSet<>();
@@ -311,6 +312,13 @@ public final class Block {
     }
   }
 
+  /** Call it once the block has the rows of a DELETE that UNDROP must be able to undo. */
+  public void noteEmptied(TableSchema table) {
+    if (changes(table)) {
+      emptied.note(table, entries.size());
+    }
+  }
+
   /** Notes that a statement stores rows which it reads from these tables. */
   public void noteCopyOf(List<TableSchema> sources) {
     for (TableSchema source : sources) {
@@ -360,11 +368,21 @@ public final class Block {
     SchemaChange sent =
         reportedRows == null ? whole : SchemaChange.Block.of(whole).reporting(reportedRows);
     CompletableFuture<?> checked = removed.requireUnwritten(statement);
-    statement.recordAs(List.copyOf(statements.keySet()));
+    List<String> texts = List.copyOf(statements.keySet());
+    CompletableFuture<SchemaChange> ready =
+        emptied.isEmpty()
+            ? CompletableFuture.completedFuture(sent)
+            : emptied
+                .copy(statement, database(), draft(), staged)
+                .thenApply(SchemaChange.Block.of(sent)::keeping);
     Runnable release = staged.handOver();
     clear();
     return checked
-        .thenCompose(_ -> statement.changeSchema(sent, key))
+        .thenCombine(ready, (_, change) -> change)
+        .thenCompose(change -> {
+          statement.recordAs(texts);
+          return statement.changeSchema(change, key);
+        })
         .whenComplete((_, _) -> release.run());
   }
 
@@ -408,6 +426,7 @@ public final class Block {
     }
     entries.subList(position.changes(), entries.size()).clear();
     seen = List.copyOf(seen.subList(0, position.seenNames()));
+    emptied.rollBackTo(position.changes());
     statements.values().removeIf(changes -> changes > position.changes());
     draft = null;
     if (isEmpty()) {
@@ -422,6 +441,7 @@ public final class Block {
     staged.handOver().run();
     entries.clear();
     copied.clear();
+    emptied.rollBackTo(0);
     mustBeAsDrafted = false;
     reportedRows = null;
     statements.clear();

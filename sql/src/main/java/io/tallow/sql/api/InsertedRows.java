@@ -21,6 +21,11 @@ public interface InsertedRows {
     return 0;
   }
 
+  /** False for Tallow's own copy of stored rows, which no quota may refuse. */
+  default boolean areMetered() {
+    return true;
+  }
+
   /** Whether they were read from tables, which a truncation may since have emptied. */
   default boolean areFromTables() {
     return false;

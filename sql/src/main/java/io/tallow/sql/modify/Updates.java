@@ -203,11 +203,20 @@ record Updates(
   }
 
   private CompletableFuture<Effect> cheapestEffect() {
-    if (update.returning().isEmpty()
-        && update.others() == null
-        && !changesKey()
-        && !context.session().defers(bound.table())) {
-      if (update.assignments().isEmpty() && update.where() == null) {
+    Session session = context.session();
+    boolean isPlain = update.returning().isEmpty() && update.others() == null && !changesKey();
+    boolean deletesAll = isPlain && update.assignments().isEmpty() && update.where() == null;
+    // A copy of a table with a time would lack its views' buckets of expired rows.
+    if (deletesAll && session.carries(table()) && !table().hasTime()) {
+      return listed()
+          .thenApply(effect ->
+              effect.followedBy(() -> {
+                session.transaction().block().noteEmptied(table());
+                return completedFuture(effect);
+              }));
+    }
+    if (isPlain && !session.defers(table())) {
+      if (deletesAll) {
         return lockRows().thenCompose(_ -> emptying());
       }
       Correction rule = asRule();

@@ -24,3 +24,13 @@ All that a second one could add is precedence for the parts of queries that span
 ## What it costs
 
 In the real blackouts for which the limit was made, runs with it were blind for about 6 s less (45.2 against 51.5 s, one run each). **We have not timed a real blackout without it since,** so expect to lose about that much.
+
+These figures are **simulated**, by `PeakTest` with `-Dtallow.seeds=1-108 -Dtallow.faults=03`. Each cell has twelve runs, and all passed.
+
+| Seconds until calm: median, mean, worst | Blackouts | Rolling restarts |
+|---|---|---|
+| With the limit | 35.5, 35.8, 48 | 35, 31.3, 60 |
+| Without it | 32.5, 33.1, 44 | 32, 34.7, 91 |
+| Without it, and with [plans by time used](dear-plans-starved-another-tenant.md) | 33, 33.1, 44 | 32, 33.8, 75 |
+
+The medians show no loss, but the worst restart is longer. Any change gives each seed a new run, so twelve cannot tell that from chance.

@@ -65,6 +65,13 @@ class AsOfBoundsTest {
           FARMS ASOF JOIN fleet p ON power <= (SELECT 2.5) @ 2
           FARMS ASOF JOIN fleet p ON p.time <= (SELECT now()) AND power <= length(v.farm) AND p.time >= since @ 3
           FARMS ASOF JOIN fleet p ON p.time <= (SELECT checked) @ 3
+          FARMS ASOF JOIN fleet p ON p.time >= (SELECT min(time) FROM fleet) AND power <= length(v.farm) @ 1
+          FARMS ASOF JOIN fleet p ON p.time <= (SELECT now()) AND power <= length(v.farm) @ 3
+          FARMS ASOF JOIN fleet p ON p.time <= (SELECT now()) AND power >= length(v.farm) - 4 @ 3
+          FARMS ASOF JOIN fleet p ON p.time <= (SELECT now()) AND power > (SELECT 0) @ 3
+          FARMS ASOF JOIN fleet p ON power > (SELECT 0) AND p.time <= (SELECT now()) AND power >= length(v.farm) - 4 @ 3
+          FARMS ASOF JOIN fleet p ON power > (SELECT 0) AND p.time <= now() @ 1
+          FARMS ASOF JOIN fleet p ON p.time BETWEEN '2020-01-01' AND now() AND p.time >= since @ 1
           FARMS ASOF JOIN fleet p ON power > (SELECT 1 WHERE v.farm > 'a') AND p.time <= checked @ 2
           (SELECT now() AS at) f ASOF JOIN fleet p ON power > (SELECT 0) AND p.time <= at @ 3
           (SELECT 1 AS kw UNION ALL SELECT 9) f ASOF JOIN fleet p ON power > kw AND p.time < (SELECT now()) @ 2
@@ -141,13 +148,13 @@ class AsOfBoundsTest {
                     .formatted(left, String.join(" AND ", on))
                     .replace("FARMS", FARMS)
                     .replaceAll("VALUE\\b", value);
-            boolean couldDecide =
-                !isWrittenOut && place == 0 && filter.contains("time") && !join.contains("time");
-            if (couldDecide) {
-              assertThat(client.failure(query)).as(query).hasMessageContaining("which constant");
-            } else {
-              assertThat(client.run(query)).as(query).containsExactly(power);
-            }
+            // Written first, a start decides before a number, and keeps a constant end from doing
+            // so.
+            boolean looksForward =
+                place == 0
+                    && filter.contains("time")
+                    && (join.contains("time") ? join.contains("now()") : !isWrittenOut);
+            assertThat(client.run(query)).as(query).containsExactly(looksForward ? "1" : power);
           }
         }));
   }
@@ -155,10 +162,8 @@ class AsOfBoundsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "power > (SELECT 0) AND p.time <= now()",
-        "power > (SELECT 0) AND p.time <= (SELECT now())",
-        "p.time >= (SELECT min(time) FROM fleet) AND power <= length(v.farm)",
-        "p.time <= (SELECT now()) AND power <= length(v.farm)"
+        "power > (SELECT 0) AND p.time >= (SELECT min(time) FROM fleet)",
+        "power > (SELECT 0) AND p.time <= (SELECT now())"
       })
   void aJoinIsRefusedIfEitherInequalityCouldBeTheFilter(String on) {
     assertThat(client.failure("SELECT power FROM %s ASOF JOIN fleet p ON %s".formatted(FARMS, on)))

@@ -153,8 +153,14 @@ final class NearestBound {
           "ASOF JOIN needs an inequality between its sides, as in p.time <= s.time");
     }
     Bound first = highest.getFirst();
-    if ((origin != Origin.ROW && !alike(first, highest).equals(highest))
-        || bounds.stream().anyMatch(each -> rivals(each, first) && !endsRange(each, highest))) {
+    List<Bound> computed =
+        bounds.stream()
+            .filter(each -> each.isOfTime() && Expressions.reads(each.test.right(), _ -> true))
+            .toList();
+    if (!computed.isEmpty() && leads(computed.getFirst(), first, highest)) {
+      return alike(computed.getFirst(), computed);
+    }
+    if (origin != Origin.ROW && !alike(first, highest).equals(highest)) {
       throw Errors.syntax(
           "ASOF JOIN cannot tell which constant to be near to; use LATERAL with ORDER BY and LIMIT 1");
     }
@@ -162,15 +168,13 @@ final class NearestBound {
   }
 
   /**
-   * Whether a constant time may be meant to decide, in place of a bound that is of no time. In
-   * {@code p.time <= (SELECT ...) AND p.wind <= f.wind}, either one could be the filter. A time
-   * that is written out, as {@code now()} is, only filters.
+   * Whether the first time that is not written out decides in spite of its rank. In {@code p.time
+   * <= (SELECT ...) AND p.wind <= f.wind}, both the order and the time speak for it.
    */
-  private static boolean rivals(Bound time, Bound first) {
-    return time.isOfTime()
-        && !first.isOfTime()
-        && (first.origin == Origin.ELSEWHERE
-            || (time.position < first.position && Expressions.reads(time.test.right(), _ -> true)));
+  private boolean leads(Bound time, Bound first, List<Bound> highest) {
+    return time.position <= first.position
+        && !endsRange(time, highest)
+        && (!first.isOfTime() || (time.equals(first) && first.origin != Origin.ROW));
   }
 
   /** The bounds that limit the same columns as this one. */
@@ -180,7 +184,7 @@ final class NearestBound {
 
   /**
    * In {@code p.time <= now() AND p.time >= f.commissioned}, the join looks back from the constant.
-   * It does not if the start is written first, as in a BETWEEN, or is from a table's time.
+   * It does not if any start is written first, as in a BETWEEN, or if it is from a table's time.
    */
   private boolean endsRange(Bound end, List<Bound> highest) {
     List<Bound> starts = alike(end, highest);
@@ -188,6 +192,8 @@ final class NearestBound {
         && end.test.isBelow()
         && !starts.isEmpty()
         && end.position < starts.getFirst().position
+        && alike(end, bounds).stream()
+            .noneMatch(each -> !each.test.isBelow() && each.position < end.position)
         && starts.stream()
             .allMatch(each ->
                 each.isOfTime() && !each.test.isBelow() && !isFromRowsTime(each.test.right()));

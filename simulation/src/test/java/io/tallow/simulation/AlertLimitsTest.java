@@ -106,6 +106,40 @@ class AlertLimitsTest extends AlertStage {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only a gateway's first run of an alert is watched",
+      withExceptions = AssertionError.class)
+  void anAlertThatTurnsDeadlyLaterIsHeldBackAfterTwoDeaths() {
+    var _ = withManyAlerts();
+    List<Machine> killed = plantKiller(Duration.ofSeconds(20));
+    pass(55);
+    assertThat(killed).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "such deaths look like those under a query that kills",
+      withExceptions = AssertionError.class)
+  void anAlertGoesOnAfterThreeStorageNodesDiedUnderItByChance() {
+    run(
+        "CREATE TABLE one (k TEXT PRIMARY KEY) WITH (regions = 1)",
+        "CREATE ALERT hot EVERY '1 second' AS SELECT k FROM one");
+    pass(3);
+    var region = stage.state().regions().ofTable(idOf("one")).getFirst();
+    var scans = stage.cluster.holdStorageRequests(StorageRequest.Scan.class::isInstance);
+    for (int death = 0; death < 3; death++) {
+      pass(2);
+      Machine owner = stage.owner(stage.now(region));
+      stage.killForAWhile(owner, Duration.ofSeconds(5));
+      stage.until("an heir is named", () -> !stage.owner(stage.now(region)).equals(owner));
+    }
+    stage.cluster.holdStorageRequests(_ -> false).complete(null);
+    scans.complete(null);
+    pass(15);
+    assertThat(rows("SELECT error FROM system.alerts WHERE error IS NOT NULL")).isEmpty();
+  }
+
+  @Test
   void orderlyStopsDuringFirstRunsHoldNothingBack() {
     run(
         "CREATE TABLE slow (k TEXT PRIMARY KEY) WITH (regions = 1)",
@@ -135,13 +169,22 @@ class AlertLimitsTest extends AlertStage {
 
   /** Makes an alert whose scans kill the gateway that sends them, and gives the deaths. */
   private List<Machine> plantKiller() {
+    return plantKiller(Duration.ZERO);
+  }
+
+  private List<Machine> plantKiller(Duration harmlessFor) {
+    boolean[] isDeadly = {harmlessFor.isZero()};
+    if (!isDeadly[0]) {
+      stage.world.schedule(harmlessFor, () -> isDeadly[0] = true);
+    }
     run("CREATE TABLE deadly (k TEXT PRIMARY KEY) WITH (regions = 1)");
     long table = idOf("deadly");
     List<Machine> killed = new ArrayList<>();
     stage.cluster.droppedGatewayCalls =
         (gateway, request) -> {
           boolean kills =
-              request instanceof StorageRequest.Scan scan
+              isDeadly[0]
+                  && request instanceof StorageRequest.Scan scan
                   && scan.targets().getFirst().tableId() == table;
           if (kills) {
             killed.add(gateway);

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What alerts do, and that no fault resolves or hides an alarm (S31). */
 class AlertsTest extends AlertStage {
@@ -331,6 +332,23 @@ class AlertsTest extends AlertStage {
     pass(5);
     oil("b", 10);
     pass(2);
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the silent gateway may know a later definition",
+      withExceptions = AssertionError.class)
+  void anAlarmResolvesWhileTheCoordinatorsAndAGatewayAreAway() {
+    fire();
+    Machine survivor = evaluators().getFirst();
+    Machine lost = evaluators().getLast();
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
+    lost.losePower();
+    pass(5);
+    var writer = new TextClient(stage.world, stage.cluster, survivor);
+    var _ = stage.await(writer.write(DATABASE, "t,farm=a oil=10i"));
+    pass(10);
     assertThat(manager.firing("hot")).isEmpty();
   }
 

@@ -20,7 +20,7 @@ What can be known is why a row left the result: the data changed, or only `now()
 | Case | What the second look would do | Rule |
 |---|---|---|
 | The window ends at `now()`, as the manual advises | It hides the cool row, so every resolution is five minutes late | The latest end moves on with the clock. See [below](#finding-a-windows-end). |
-| The query compares this minute with the one before | Both ends move, and the earlier window takes in the hot row | An end before `now()` stays if another window starts at it or ends later. The binder meets them in any order, so the query may have to run twice. |
+| The query compares this minute with the one before | Both ends move, and the earlier window takes in the hot row | An end before `now()` stays if another window starts at it or ends later. The binder meets them in any order, so a query with such an end [runs twice](bugs/a-baseline-moved-during-the-hold.md). |
 | A TTL cuts into the window | Expiry looks like a change of data | A result that may lack expired rows refutes nothing. Without a window, that is a TTL under an hour. |
 | The table was swapped for an empty one | Likewise, until the copy | Nothing is refuted while a table that the run read lives on under another name. `TRUNCATE` does refute. |
 | The alarm is pending | A hold would join spikes that are minutes apart, and fire | Pending alarms are cleared at once. For 30 s after an outage, only if they are refuted. |
@@ -49,7 +49,7 @@ The trial cannot tell an end that is a literal from one that follows the clock, 
 
 - An alert on `max()` or on a count of events resolves five minutes after its window is clear, and keeps five minutes' alarms in memory.
 - So does any alert on a table whose TTL cuts into its window, or is under an hour, and any alarm of another site.
-- While alarms are held, a run costs up to three more queries, and an alert with a long period runs each minute.
+- While alarms are held, a run costs up to three more queries, or six if a window ends before `now()`, and an alert with a long period runs each minute.
 - A gap of over a window in a collector's rows still begins `FOR` anew.
 - A key that several collectors feed, as a farm's average, is refuted by the rows of those that still report.
 - Rows that are withheld for longer than the window and the hold still resolve a true alarm. That includes a rehearsal which shares the Alertmanager of a stopped site.

@@ -299,6 +299,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [An as-of join at a constant time gave the oldest row](an-as-of-join-at-a-constant-time.md) (`AsOfBoundsTest`)
 - [Other filters decided an as-of join](other-filters-decided-an-as-of-join.md) (`AsOfBoundsTest`)
 - [A BETWEEN turned an as-of join around](a-between-turned-an-as-of-join-around.md) (`AsOfBoundsTest`)
+- [As-of joins that 0.6.0 answered](as-of-joins-that-0-6-0-answered.md) (`AsOfBoundsTest`)
 - [A filter outranked a total in an as-of join](a-filter-outranked-a-total.md) (`AsOfBoundsTest`)
 
 ## Time-weighted aggregates and filled gaps
@@ -663,6 +664,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A second look moved the wrong ends](a-second-look-moved-the-wrong-ends.md) (`HeldAlarmsTest`)
 - [An alarm resolved as its row aged into a baseline](an-alarm-resolved-as-its-row-aged-into-a-baseline.md) (`HeldAlarmsTest`)
 - [A table of delays held an alarm](a-table-of-delays-held-an-alarm.md) (`HeldAlarmsTest`)
+- [A baseline moved during the hold](a-baseline-moved-during-the-hold.md) (`HeldAlarmsTest`)
 - [On full disks, a silent node was never failed over](full-disks-stopped-failovers-of-silent-nodes.md) (`StandingConditionsTest`)
 - [A late leader counted serving regions as unavailable](late-leader-counted-regions-as-unavailable.md) (`OutageReportTest`)
 - [A path that lost large packets stopped queries for good](path-without-large-packets-stopped-queries.md) (`StandingConditionsTest`, `NettyNetworkTest`)

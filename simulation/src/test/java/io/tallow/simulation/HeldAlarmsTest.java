@@ -126,6 +126,26 @@ class HeldAlarmsTest extends AlertStage {
     assertThat(manager.firing("hot")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT farm FROM t WHERE %s GROUP BY 1 HAVING time_weighted_avg(oil, time) > 80",
+        "SELECT farm FROM t WHERE %s GROUP BY 1"
+            + " HAVING duration_where(oil < 80, time) < INTERVAL '1 second'",
+        "SELECT farm FROM (SELECT farm, time_bucket_gapfill('1 s', time) AS time,"
+            + " locf(avg(oil)) AS oil FROM t WHERE %s GROUP BY 1, 2) s"
+            + " GROUP BY 1 HAVING last(oil, time) > 80"
+      })
+  void coolRowsEndAnAlarmThatTakesItsRangeFromTheWindow(String query) {
+    run("INSERT INTO t SELECT 'a', now() - n * INTERVAL '1 s', 90 FROM generate_series(1, 30) n");
+    fire(query.formatted("time >= now() - INTERVAL '20 s' AND time <= now() + INTERVAL '1 min'"));
+    for (int second = 0; second < 10; second++) {
+      oil("a", 10);
+      pass(1);
+    }
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
   /** The hot row ages into the earlier window, and no new row comes. */
   @ParameterizedTest
   @ValueSource(
@@ -165,6 +185,27 @@ class HeldAlarmsTest extends AlertStage {
     oil("a", 50);
     pass(3);
     assertThat(manager.firing("hot")).hasSize(jump.startsWith("last") ? 0 : 1);
+  }
+
+  /** The present side ends at {@code now()}, but not by a test that a second look moves. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT *, now() AS time FROM BASE) b ASOF JOIN t USING (farm, time)",
+        "(SELECT farm, time, max(oil) AS oil FROM t GROUP BY 1, 2 HAVING time <= now()) p"
+            + " JOIN BASE USING (farm)",
+        "(SELECT farm, time_bucket_gapfill('1 s', time, now() - INTERVAL '1 minute', now()),"
+            + " locf(max(oil)) AS oil FROM t GROUP BY 1, 2) p JOIN BASE USING (farm)"
+      })
+  void aBaselineKeepsItsEndBesideAnotherThatStays(String from) {
+    String base =
+        "(SELECT farm, max(oil) AS usual FROM t WHERE time < now() - INTERVAL '10 seconds'"
+            + " GROUP BY 1) base";
+    run("INSERT INTO t VALUES ('a', now() - INTERVAL '3 minutes', 50)");
+    fire("SELECT DISTINCT farm FROM " + from.replace("BASE", base) + " WHERE oil > 20 + usual");
+    pass(60);
+    assertThat(resolved).isEmpty();
+    assertThat(manager.firing("hot")).hasSize(1);
   }
 
   @ParameterizedTest

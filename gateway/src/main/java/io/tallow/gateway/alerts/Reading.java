@@ -61,7 +61,7 @@ final class Reading implements ScanWatcher {
     // A scan that only confirms a table's version reads no time.
     if (plan.minTime() <= plan.maxTime() && (plan.maxTime() > 0 || !table.hasTime())) {
       // The rows of a table without a time say how things are at present.
-      ends.noteScan(table.hasTime() ? plan.maxTime() - laterNanos : now);
+      ends.noteScan(table.hasTime() ? plan.maxTime() : now);
     }
     mayLackExpiredRows |=
         table.ttlNanos() > 0

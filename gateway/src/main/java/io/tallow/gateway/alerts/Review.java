@@ -56,7 +56,11 @@ final class Review {
         alarms.refute(earlier, keys);
       } else if (queries++ < MOST_QUERIES) {
         alarms.noteReview(keys);
-        done = done.thenCompose(_ -> isStopped ? completedFuture(null) : askAgain(earlier, keys));
+        done =
+            done.thenCompose(_ ->
+                isStopped
+                    ? completedFuture(null)
+                    : ask(earlier, keys, new WindowEnds(earlier.now())));
       }
     }
     return done;
@@ -80,27 +84,21 @@ final class Review {
         });
   }
 
-  private CompletableFuture<Void> askAgain(Sighting earlier, List<String> keys) {
-    var ends = new WindowEnds(earlier.now());
-    return ask(earlier, keys, ends, true)
-        .thenCompose(_ ->
-            ends.hasMisjudged() && !isStopped
-                ? ask(earlier, keys, ends, false)
-                : completedFuture(null));
-  }
-
-  private CompletableFuture<Void> ask(
-      Sighting earlier, List<String> keys, WindowEnds ends, boolean isFirst) {
+  private CompletableFuture<Void> ask(Sighting earlier, List<String> keys, WindowEnds ends) {
     var reading = new Reading(router, earlier, ends);
     var search = new Search(new HashSet<>(keys));
     query = sql.query(rule.query(), rule.zone(), reading, search);
-    return query.handle((_, failure) -> {
-      boolean isSound = !reading.mayLackExpiredRows && !(isFirst && ends.hasMisjudged());
-      if (failure == null && isSound && !isStopped) {
-        alarms.refute(earlier, keys.stream().filter(search.missing::contains).toList());
-      }
-      return null;
-    });
+    return query
+        .handle((_, failure) -> failure == null && !reading.mayLackExpiredRows && !isStopped)
+        .thenCompose(isSound -> {
+          if (isSound && ends.endSurvey()) {
+            return ask(earlier, keys, ends);
+          }
+          if (isSound) {
+            alarms.refute(earlier, keys.stream().filter(search.missing::contains).toList());
+          }
+          return completedFuture(null);
+        });
   }
 
   /** Strikes out the keys that a result has. */

@@ -5,8 +5,11 @@ import java.time.Duration;
 /**
  * Decides which of a query's windows reach to the present, when its {@code now()} lies in the past
  * (S31): only its latest do. One that the query reads beyond is there for comparison, and keeps its
- * end. Windows and scans come one at a time, so a query that {@link #hasMisjudged} must run again
- * with the same object.
+ * end.
+ *
+ * <p>Windows and scans come one at a time, and a scan does not say whether its end has moved. So
+ * the first run is a <em>survey</em>, which moves no end that lies before {@code now()}. If it has
+ * met such an end, the query runs again with the same object.
  */
 public final class WindowEnds {
   /** Bounds at the same time differ by their rounding to microseconds. */
@@ -17,7 +20,8 @@ public final class WindowEnds {
   /** An end before this has a later window after it. */
   private long horizon = Long.MIN_VALUE;
 
-  private long earliestMoved = Long.MAX_VALUE;
+  private boolean isSurvey = true;
+  private boolean hasEarlyEnd;
 
   private boolean isComputingBound;
 
@@ -30,11 +34,11 @@ public final class WindowEnds {
   }
 
   /**
-   * Takes the last time that a scan reads, less what the ends have moved. Any of its rows may be
-   * why the alarm fires, so no end may move over those that are dated up to {@code now()}.
+   * Takes the last time that a scan reads. Any of its rows may be why the alarm fires, so no end
+   * may move over those that are dated up to {@code now()}.
    */
   public void noteScan(long last) {
-    if (!isComputingBound) {
+    if (isSurvey && !isComputingBound) {
       horizon = Math.max(horizon, Math.min(last, now) - ROUNDING_NANOS);
     }
   }
@@ -49,16 +53,23 @@ public final class WindowEnds {
 
   /** Takes a window's end, and gives whether it moves on with the clock. */
   public boolean moves(long end) {
-    if (end < horizon) {
-      return false;
+    if (!isSurvey) {
+      return end >= horizon;
     }
     horizon = Math.clamp(end - ROUNDING_NANOS, horizon, now);
-    earliestMoved = Math.min(earliestMoved, end);
-    return true;
+    boolean isEarly = end < now - ROUNDING_NANOS;
+    hasEarlyEnd |= isEarly;
+    return !isEarly;
   }
 
-  /** Whether it has moved an end before it knew of a later window. */
-  public boolean hasMisjudged() {
-    return earliestMoved < horizon;
+  public boolean isSurvey() {
+    return isSurvey;
+  }
+
+  /** Ends the survey, and gives whether the query must run again before its result counts. */
+  public boolean endSurvey() {
+    boolean isOpen = isSurvey && hasEarlyEnd;
+    isSurvey = false;
+    return isOpen;
   }
 }

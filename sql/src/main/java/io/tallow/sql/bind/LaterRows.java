@@ -8,6 +8,7 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
@@ -55,28 +56,46 @@ final class LaterRows {
     };
   }
 
-  private Expression admitBound(Expression test, boolean isNegated) {
-    Expression wanted = withSubqueryValues(isNegated ? Calls.test(Operation.NOT, test) : test);
+  private Expression admitBound(Expression written, boolean isNegated) {
+    Expression test = withSubqueryValues(written);
+    Expression wanted = isNegated ? Calls.test(Operation.NOT, test) : test;
     PassingTimes window = PassingTimes.of(wanted, clock.now(), clause.scope().context().zone());
     if (window == null) {
-      return test;
+      return written;
     }
     Long first = window.first();
     Long last = window.last();
     if (first != null) {
       clock.ends().noteStart(first);
     }
-    if (last == null || !clock.ends().moves(last)) {
-      // With its subqueries, the test would read their tables again, as rows to compare with.
-      return isNegated ? Calls.test(Operation.NOT, wanted) : wanted;
+    // From here on the test goes without its subqueries, whose scans would count as later rows.
+    if (last == null) {
+      return test;
+    }
+    boolean moves = clock.ends().moves(last);
+    if (!moves && !clock.ends().isSurvey()) {
+      return test;
+    }
+    // A survey needs the bound too, or a scan that cannot follow the test would read beyond it.
+    long end = moves ? last + clock.laterNanos() : last;
+    if (first == null && isPlainEnd(test)) {
+      // Time-weighted aggregates and gap filling take their range only from such a test.
+      return bound(window, isNegated ? Operation.GREATER : Operation.LESS_OR_EQUAL, end);
     }
     // The test itself decides up to its end, since the trial can miss a narrow stretch or gap.
-    Expression moved =
+    Expression ended =
         Calls.test(
             Operation.AND,
-            bound(window, Operation.LESS_OR_EQUAL, last + clock.laterNanos()),
+            bound(window, Operation.LESS_OR_EQUAL, end),
             Calls.test(Operation.OR, bound(window, Operation.GREATER, last), wanted));
-    return isNegated ? Calls.test(Operation.NOT, moved) : moved;
+    return isNegated ? Calls.test(Operation.NOT, ended) : ended;
+  }
+
+  private static boolean isPlainEnd(Expression test) {
+    Comparison comparison = Comparison.of(test);
+    return comparison != null
+        && !comparison.isEquality()
+        && (comparison.left().type().isTimestamp() || comparison.left().type() == ValueType.DATE);
   }
 
   private static Expression bound(PassingTimes window, Operation operation, long time) {

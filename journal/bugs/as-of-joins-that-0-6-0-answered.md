@@ -6,7 +6,7 @@
 
 **Cause.** The refusal covered any constant time beside a number, though 0.6.0 documented that the first inequality decides. A range's constant end counted as written first though a literal start stood before it.
 
-**Fix.** A computed time that is written first decides. A literal time only filters. An end decides only if no start of any kind precedes it.
+**Fix.** A computed time that is written first decides. A literal time only filters. A literal end decides only if no start of any kind precedes it. Asking that of a computed end too changed two answers of 0.6.0, in a comparison of 585 joins.
 
 **Cost.** `p.time >= '2020-01-01' AND p.time <= now() AND p.time >= since` looks forward, as in 0.6.0, and without its first filter it looks back. It is the same join as the `BETWEEN`, so no rule can leave both filters without effect.
 

@@ -184,7 +184,7 @@ final class NearestBound {
 
   /**
    * In {@code p.time <= now() AND p.time >= f.commissioned}, the join looks back from the constant.
-   * It does not if any start is written first, as in a BETWEEN, or if it is from a table's time.
+   * It does not if a start is written first, as in a BETWEEN, or if it is from a table's time.
    */
   private boolean endsRange(Bound end, List<Bound> highest) {
     List<Bound> starts = alike(end, highest);
@@ -192,11 +192,16 @@ final class NearestBound {
         && end.test.isBelow()
         && !starts.isEmpty()
         && end.position < starts.getFirst().position
-        && alike(end, bounds).stream()
-            .noneMatch(each -> !each.test.isBelow() && each.position < end.position)
+        && !isLiteralAfterAStart(end)
         && starts.stream()
             .allMatch(each ->
                 each.isOfTime() && !each.test.isBelow() && !isFromRowsTime(each.test.right()));
+  }
+
+  private boolean isLiteralAfterAStart(Bound end) {
+    return end.origin == Origin.LITERAL
+        && alike(end, bounds).stream()
+            .anyMatch(each -> !each.test.isBelow() && each.position < end.position);
   }
 
   /** Also through groups, unions and subqueries, whatever they call it. */

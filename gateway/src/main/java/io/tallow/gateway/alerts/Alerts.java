@@ -61,6 +61,9 @@ public final class Alerts {
   /** The alerts that are not paused. */
   private Map<Name, Candidacy> active = Map.of();
 
+  /** The databases whose alerts wait, since a restore has yet to show their tables. */
+  private Set<Long> beingRestored = Set.of();
+
   private AlertCatalog seen;
   private boolean ticking;
   private long ticks;
@@ -93,7 +96,7 @@ public final class Alerts {
   @SuppressWarnings("ReferenceEquality") // The catalog keeps the object while nothing changes.
   private void catalogChanged() {
     Catalog catalog = router.mirror().current();
-    if (catalog.alerts() == seen) {
+    if (catalog.alerts() == seen && beingRestored.stream().allMatch(catalog::isBeingRestored)) {
       return;
     }
     boolean hasSameGateways = catalog.alerts().evaluators().equals(seen.evaluators());
@@ -115,6 +118,11 @@ public final class Alerts {
       }
     }
     active = next;
+    beingRestored =
+        next.keySet().stream()
+            .map(Name::databaseId)
+            .filter(catalog::isBeingRestored)
+            .collect(Collectors.toSet());
     assign();
     if (!active.isEmpty()) {
       keepTicking();
@@ -129,7 +137,9 @@ public final class Alerts {
     });
     active.forEach((name, candidacy) -> {
       Evaluation running = evaluations.get(name);
-      if (candidacy.place() != null && rota.isOnDuty(candidacy.place())) {
+      if (candidacy.place() != null
+          && !beingRestored.contains(name.databaseId())
+          && rota.isOnDuty(candidacy.place())) {
         evaluations.computeIfAbsent(name, this::start).follow(candidacy.alert(), candidacy.place());
       } else if (running != null) {
         running.standDown();

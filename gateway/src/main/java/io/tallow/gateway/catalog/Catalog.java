@@ -31,6 +31,11 @@ public record Catalog(
     return database;
   }
 
+  public boolean isBeingRestored(long databaseId) {
+    String name = databaseNames.get(databaseId);
+    return name != null && database(name).database().isBeingRestored();
+  }
+
   public @Nullable TableView table(String database, String table) {
     DatabaseView found = databases.get(database);
     return found == null ? null : found.tables().get(table);

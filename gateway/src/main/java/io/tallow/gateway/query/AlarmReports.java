@@ -83,11 +83,8 @@ record AlarmReports(Router router, Principal principal) {
               visible.stream()
                   .filter(
                       alert -> reports.containsKey(alert.id()) || alert.equals(now.get(alert.id())))
-                  .flatMap(alert ->
-                      rows(
-                          databaseOf(catalog, alert),
-                          alert,
-                          reports.getOrDefault(alert.id(), List.of())))
+                  .flatMap(
+                      alert -> rows(catalog, alert, reports.getOrDefault(alert.id(), List.of())))
                   .toList());
         });
   }
@@ -97,7 +94,8 @@ record AlarmReports(Router router, Principal principal) {
   }
 
   /** An alarm shows if any evaluator has it. An alert fails if all of them fail. */
-  private static Stream<Row> rows(String database, Alert alert, List<AlertState> reports) {
+  private static Stream<Row> rows(Catalog catalog, Alert alert, List<AlertState> reports) {
+    String database = databaseOf(catalog, alert);
     String name = alert.name();
     if (alert.paused()) {
       return Stream.of(new Row(database, name, null, "paused", null, null, null, ""));
@@ -105,7 +103,10 @@ record AlarmReports(Router router, Principal principal) {
     String gateways =
         reports.stream().map(AlertState::gateway).sorted().collect(Collectors.joining(","));
     if (reports.isEmpty()) {
-      String error = "no gateway that runs it has answered";
+      String error =
+          catalog.isBeingRestored(alert.databaseId())
+              ? "it starts once its database is restored"
+              : "no gateway that runs it has answered";
       return Stream.of(new Row(database, name, null, "failing", null, error, null, gateways));
     }
     AlertState best =

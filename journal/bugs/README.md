@@ -806,6 +806,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Alerts stopped with their four gateways](alerts-stopped-with-their-four-gateways.md) (`AlertLimitsTest`)
 - [An alert killed every gateway](an-alert-killed-every-gateway.md) (`AlertLimitsTest`)
 - [An alert's run stalled its gateways](an-alerts-run-stalled-its-gateways.md) (`AlertLimitsTest`)
+- [An attach raised an alarm for every alert](an-attach-raised-an-alarm-for-every-alert.md) (`AttachedAlertsTest`)
 - [FOR defeated Alertmanager's group_wait](for-defeated-group-wait.md) (`AlertLimitsTest`)
 - [Half an emoji broke the list of alarms](half-an-emoji-broke-the-list-of-alarms.md) (`AlertsTest`)
 - [Orderly stops held an alert back](orderly-stops-held-an-alert-back.md) (`AlertLimitsTest`)
@@ -831,6 +832,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A test that counted turns measured speed](a-count-of-turns-that-measured-speed.md)
 - [A run on many hosts passed whatever it took](the-run-on-many-hosts-passed-whatever-it-took.md) (`FleetReportTest`)
 - [Stand-ins and open files](stand-ins-and-open-files.md)
+- [The benchmark reported a calm that never came](the-benchmark-reported-a-calm-that-never-came.md) (`TimelineTest`)
 - [The paused node was no heir](the-paused-node-was-no-heir.md)
 - [The soak filled its catalog](the-soak-fills-its-catalog.md) (`CatalogSizeTest`)
 - [What a fresh reading found](what-a-fresh-reading-found.md) (`WrongClockTest`)

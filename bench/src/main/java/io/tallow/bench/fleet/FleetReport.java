@@ -265,7 +265,7 @@ public final class FleetReport {
                     .orElseThrow(),
                 sorted.stream().mapToDouble(timeline::p99Millis).max().orElseThrow(),
                 sorted.stream().mapToDouble(timeline::slowestSeconds).max().orElseThrow(),
-                sorted.stream().mapToDouble(timeline::secondsUntilCalm).max().orElseThrow(),
+                timeline.unrestAfter(sorted),
                 sorted.getLast().detail()));
     return table;
   }

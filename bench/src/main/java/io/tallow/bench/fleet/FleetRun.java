@@ -284,7 +284,7 @@ public final class FleetRun implements AutoCloseable {
         format(BlindTime.of(fault, rounds())),
         format(BlindTime.ofProbeAlone(fault, rounds())),
         format(load.measurements.timeline.p99Millis(fault)),
-        format(load.measurements.timeline.secondsUntilCalm(fault)));
+        load.measurements.timeline.unrestAfter(List.of(fault)));
   }
 
   private void settle(String kind, long start, long since, String figure) throws IOException {

@@ -3,6 +3,7 @@ package io.tallow.bench.fleet;
 import io.tallow.bench.fleet.FleetResult.Fault;
 import io.tallow.bench.fleet.Timeline.Count;
 import io.tallow.bench.load.Clock;
+import io.tallow.bench.load.TextTable;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -125,14 +126,46 @@ final class Timeline {
     return percentileMillis(100, fault.since(), fault.end() + Clock.SECOND) / 1e3;
   }
 
-  /** The seconds until the end of the fault's last second that was not calm. */
-  double secondsUntilCalm(Fault fault) {
-    return span(fault.since(), fault.end() + Clock.SECOND)
+  /** The seconds from a fault until calm. If calm was not seen, they are only a lower bound. */
+  record Unrest(double seconds, boolean hasEnded) {
+    Unrest worse(Unrest other) {
+      return new Unrest(Math.max(seconds, other.seconds), hasEnded && other.hasEnded);
+    }
+
+    @Override
+    public String toString() {
+      return (hasEnded ? "" : ">") + TextTable.format(seconds);
+    }
+  }
+
+  /** The worst among these, by all seconds that have settled. */
+  Unrest unrestAfter(List<Fault> faults) {
+    return faults.stream().map(this::unrestAfter).reduce(Unrest::worse).orElseThrow();
+  }
+
+  /** A lull in the middle of the fault is no calm, and nor is the end of the load. */
+  private Unrest unrestAfter(Fault fault) {
+    long watched =
+        span(fault.end(), Clock.now() - Sampler.SETTLING)
+            .takeWhile(second -> !isIdle(second))
+            .map(second -> (second + 1) * Clock.SECOND)
+            .max()
+            .orElse(fault.end());
+    OptionalLong calm = calm(endOfLastLapse(fault.since(), fault.end() + Clock.SECOND), watched);
+    long end = calm.orElseGet(() -> endOfLastLapse(fault.since(), watched));
+    return new Unrest((end - fault.since()) / 1e6, calm.isPresent());
+  }
+
+  private long endOfLastLapse(long from, long to) {
+    return span(from, to)
         .filter(second -> !isCalm(second))
-        .mapToDouble(
-            second -> (Math.min(fault.end(), (second + 1) * Clock.SECOND) - fault.since()) / 1e6)
+        .map(second -> (second + 1) * Clock.SECOND)
         .max()
-        .orElse(0);
+        .orElse(from);
+  }
+
+  private boolean isIdle(long second) {
+    return seconds.getOrDefault(second, EMPTY).latencies().getTotalCount() == 0 && isCalm(second);
   }
 
   boolean isCalm(long second) {

@@ -3,7 +3,9 @@ package io.tallow.bench.fleet;
 import static io.tallow.bench.load.Clock.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.bench.fleet.FleetResult.Fault;
 import io.tallow.bench.fleet.Timeline.Count;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TimelineTest {
@@ -38,6 +40,28 @@ class TimelineTest {
     merged.add(timeline.pack());
 
     assertThat(merged.calmShare(0, 2 * SECOND)).isZero();
+  }
+
+  @Test
+  void theTimeUntilCalmGoesOnPastTheEndOfTheFault() {
+    answer(0, 20, 100, 5);
+    answer(2, 9, 2, 500);
+    answer(10, 11, 2, 500);
+
+    assertThat(timeline.unrestAfter(List.of(fault(2, 5)))).hasToString("9.00");
+  }
+
+  @Test
+  void theEndOfTheLoadIsNoCalm() {
+    answer(0, 20, 100, 5);
+    answer(12, 20, 2, 500);
+
+    assertThat(timeline.unrestAfter(List.of(fault(2, 5)))).hasToString("0.000");
+    assertThat(timeline.unrestAfter(List.of(fault(2, 5), fault(12, 14)))).hasToString(">8.00");
+  }
+
+  private static Fault fault(long start, long end) {
+    return new Fault("kill", "", start * SECOND, end * SECOND, false, 1);
   }
 
   private void answer(long from, long to, int each, long millis) {

@@ -31,7 +31,7 @@ No answer was wrong. In the two worst runs, 13 requests were unanswered after 12
 From the second row on, the builds also had some or all of the cheaper starts. **No change helps much alone.** Each removes one place where the last tenant waits, and it then waits in the next.
 
 - **A.** Gateways opened their ports as soon as regions had owners. Clients' backlogs then took the cores from the openings, and every query of a whole tenant ran in vain until its last region opened.
-  They now wait while over a fifth of the owners say that they are opening on full cores. Once they opened at 9 s all the same, because the coordinators were too busy to answer within a second. A call that times out no longer counts as a coordinator that is down.
+  They now wait while over a fifth of the owners say that they are opening on full cores, for up to 25 s in these runs and [10 s since](bugs/a-stuck-region-kept-gateways-closed.md). Once they opened at 9 s all the same, because the coordinators were too busy to answer within a second. A call that times out no longer counts as a coordinator that is down.
 - **B.** A cold storage node began every scan that arrived, and finished few before their clients left. It now begins one more scan by the first tag than it has cores, while it waits three times as long as it runs. The rig had twice as long.
 - **C.** The largest tenants always came last, 11 to 19 s after the median. The door gives a long line more places, but the gateway's loop shared its time equally. Alone, this only makes all tenants equally late.
 - **D.** We had expected queries of whole tenants to fail on the storage nodes. A trace showed that nine in ten of those that got there were answered, within about a second. The others never left the gateway: its loop got a fifth of a core, and they waited for it until their clients gave up, without even a 503.

@@ -29,8 +29,7 @@ import java.util.stream.Stream;
  * bounded. See journal/the-order-of-a-recovery.md.
  */
 public final class OwnersAwaited {
-  private static final Duration LONGEST_WAIT_FOR_OWNERS = Duration.ofSeconds(10);
-  private static final Duration LONGEST_WAIT_FOR_OPENINGS = Duration.ofSeconds(25);
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
 
   /** Gateways start last, so coordinators that take longer are probably not on their way. */
   private static final Duration LONGEST_WAIT_FOR_COORDINATORS = Duration.ofSeconds(2);
@@ -50,7 +49,6 @@ public final class OwnersAwaited {
 
   private final Router router;
   private final CompletableFuture<Done> over = new CompletableFuture<>();
-  private boolean isTiredOfWaiting;
 
   private OwnersAwaited(Router router) {
     this.router = router;
@@ -60,8 +58,7 @@ public final class OwnersAwaited {
   public static CompletableFuture<Done> by(Router router, List<Address> coordinators) {
     var wait = new OwnersAwaited(router);
     Loop loop = router.loop();
-    loop.schedule(LONGEST_WAIT_FOR_OWNERS, () -> wait.isTiredOfWaiting = true);
-    loop.schedule(LONGEST_WAIT_FOR_OPENINGS, () -> wait.over.complete(Done.DONE));
+    loop.schedule(LONGEST_WAIT, () -> wait.over.complete(Done.DONE));
     loop.schedule(LONGEST_WAIT_FOR_COORDINATORS, () -> wait.endUnlessMostRun(coordinators));
     wait.look();
     return wait.over;
@@ -90,7 +87,7 @@ public final class OwnersAwaited {
   }
 
   private void look() {
-    (router.mirror().isLoaded() ? areOwnersReady() : completedFuture(isTiredOfWaiting))
+    (router.mirror().isLoaded() ? areOwnersReady() : completedFuture(false))
         .thenAccept(enough -> {
           if (enough) {
             over.complete(Done.DONE);
@@ -110,7 +107,7 @@ public final class OwnersAwaited {
     return all(IntStream.range(0, sampled)
             .mapToObj(i -> ownerOf(routes.get(i * routes.size() / sampled))))
         .thenApply(owners ->
-            (isTiredOfWaiting || 2 * Collections.frequency(owners, Owner.ABSENT) <= sampled)
+            2 * Collections.frequency(owners, Owner.ABSENT) <= sampled
                 && 100 * Collections.frequency(owners, Owner.OPENING)
                     <= MOST_PERCENT_OPENING * sampled);
   }

@@ -20,7 +20,7 @@ final class GatewayStartTest {
 
   @Test
   void atOnceInAClusterThatServes() {
-    CompletableFuture<?> opened = restartAGateway();
+    CompletableFuture<?> opened = restartAGateway(stage);
     stage.world.runFor(Duration.ofMillis(300));
     assertThat(opened).isCompleted();
   }
@@ -28,7 +28,7 @@ final class GatewayStartTest {
   @Test
   void afterABlackoutOnceTheOwnersAreBack() {
     stage.cluster.machines(Role.STORAGE).forEach(Machine::kill);
-    CompletableFuture<?> opened = restartAGateway();
+    CompletableFuture<?> opened = restartAGateway(stage);
     stage.world.runFor(Duration.ofSeconds(5));
     assertThat(opened).isNotDone();
 
@@ -40,7 +40,7 @@ final class GatewayStartTest {
   @Test
   void inTheEndEvenIfNoOwnerReturns() {
     stage.cluster.machines(Role.STORAGE).forEach(Machine::kill);
-    CompletableFuture<?> opened = restartAGateway();
+    CompletableFuture<?> opened = restartAGateway(stage);
     stage.world.runFor(Duration.ofSeconds(11));
     assertThat(opened).isCompleted();
   }
@@ -48,7 +48,7 @@ final class GatewayStartTest {
   @Test
   void soonWithoutCoordinators() {
     stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
-    CompletableFuture<?> opened = restartAGateway();
+    CompletableFuture<?> opened = restartAGateway(stage);
     stage.world.runFor(Duration.ofSeconds(3));
     assertThat(opened).isCompleted();
   }
@@ -66,7 +66,7 @@ final class GatewayStartTest {
       }
     }
     coordinators.forEach(stage.cluster::bootIfDown);
-    CompletableFuture<?> opened = restartAGateway();
+    CompletableFuture<?> opened = restartAGateway(stage);
     stage.world.runFor(Duration.ofSeconds(5));
     assertThat(opened).isNotDone();
 
@@ -79,7 +79,7 @@ final class GatewayStartTest {
   void notWhileTheCoordinatorsAreTooBusyToAnswer() {
     List<Machine> coordinators = stage.cluster.machines(Role.COORDINATOR);
     coordinators.forEach(Machine::pause);
-    CompletableFuture<?> opened = restartAGateway();
+    CompletableFuture<?> opened = restartAGateway(stage);
     stage.world.runFor(Duration.ofSeconds(5));
     assertThat(opened).isNotDone();
 
@@ -90,26 +90,26 @@ final class GatewayStartTest {
 
   @Test
   void notWhileOwnersOpenTheirRegionsOnFullCores() {
-    crowdTheStorageNodes();
+    crowdTheStorageNodes(stage);
     CompletableFuture<?> opened = restartAGatewayWhileRegionsOpen();
-    stage.world.runFor(Duration.ofSeconds(11));
+    stage.world.runFor(Duration.ofSeconds(9));
     assertThat(opened).isNotDone();
   }
 
   @Test
   void soonOnFullCoresIfTheRegionsOpen() {
-    crowdTheStorageNodes();
+    crowdTheStorageNodes(stage);
     restartTheStorageNodes();
-    CompletableFuture<?> opened = restartAGateway();
+    CompletableFuture<?> opened = restartAGateway(stage);
     stage.world.runFor(Duration.ofSeconds(3));
     assertThat(opened).isCompleted();
   }
 
   @Test
   void inTheEndEvenIfTheyNeverOpen() {
-    crowdTheStorageNodes();
+    crowdTheStorageNodes(stage);
     CompletableFuture<?> opened = restartAGatewayWhileRegionsOpen();
-    stage.world.runFor(Duration.ofSeconds(26));
+    stage.world.runFor(Duration.ofSeconds(11));
     assertThat(opened).isCompleted();
   }
 
@@ -121,18 +121,20 @@ final class GatewayStartTest {
     assertThat(opened).isCompleted();
   }
 
-  private void crowdTheStorageNodes() {
+  static void crowdTheStorageNodes(Stage stage) {
     Cores cores = new Cores(stage.world, 1);
     cores.lose(0.6);
     for (Machine machine : stage.cluster.machines(Role.STORAGE)) {
       machine.runOn(cores);
-      keepBusy(machine);
+      keepBusy(stage, machine);
     }
   }
 
-  private void keepBusy(Machine machine) {
-    machine.loop().execute(() -> stage.world.spend(World.NATIVE_CODE, 1_000_000));
-    stage.world.schedule(Duration.ofMillis(50), () -> keepBusy(machine));
+  private static void keepBusy(Stage stage, Machine machine) {
+    if (machine.isRunning()) {
+      machine.loop().execute(() -> stage.world.spend(World.NATIVE_CODE, 1_000_000));
+    }
+    stage.world.schedule(Duration.ofMillis(50), () -> keepBusy(stage, machine));
   }
 
   private CompletableFuture<?> restartAGatewayWhileRegionsOpen() {
@@ -146,7 +148,7 @@ final class GatewayStartTest {
     }
     restartTheStorageNodes();
     stage.world.runFor(Duration.ofSeconds(3));
-    return restartAGateway();
+    return restartAGateway(stage);
   }
 
   private void restartTheStorageNodes() {
@@ -155,7 +157,7 @@ final class GatewayStartTest {
     stage.cluster.machines(Role.STORAGE).forEach(Machine::warmUp);
   }
 
-  private CompletableFuture<?> restartAGateway() {
+  static CompletableFuture<?> restartAGateway(Stage stage) {
     Machine gateway = stage.world.machine("gateway-1");
     gateway.kill();
     stage.cluster.bootIfDown(gateway);

@@ -36,6 +36,10 @@ final class LostRegionTest {
     sql(CREATE);
     sql(INSERT);
     stage.world.runFor(Duration.ofSeconds(10));
+    restartTheOwnerWithoutTheCopy();
+  }
+
+  private void restartTheOwnerWithoutTheCopy() {
     region = stage.state().regionsOf(stage.state().catalog().database(DATABASE).id()).getFirst();
     disk = stage.world.machine(region.contents().disks().getFirst());
     // Its heir has copies, and its owner's log must be sealed while all disks are there.
@@ -69,6 +73,19 @@ final class LostRegionTest {
     assertThat(sql("SELECT v FROM t")).isEqualTo("[[7]]");
     stage.world.runFor(Duration.ofSeconds(10));
     stage.until("it holds up no other parking", () -> stage.running(ParkTable.TYPE) == null);
+  }
+
+  @Test
+  void itKeepsNoGatewayClosedThoughItsOwnersCoresAreFull() {
+    stage.cluster.bootIfDown(disk);
+    assertThat(sql("SELECT v FROM t")).isEqualTo("[[7]]");
+    GatewayStartTest.crowdTheStorageNodes(stage);
+    restartTheOwnerWithoutTheCopy();
+
+    var opened = GatewayStartTest.restartAGateway(stage);
+    stage.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(opened).isCompleted();
   }
 
   @Test

@@ -24,7 +24,6 @@ import io.tallow.wire.Done;
 import io.tallow.wire.Metric;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.StorageRequest;
-import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.fair.BackgroundBudget;
 import io.tallow.wire.runtime.Loop;
 import java.util.List;
@@ -100,10 +99,9 @@ final class LeaseWork {
     log.close();
   }
 
-  /** A new lease is opening until its first orders have come, and have been carried out. */
+  /** A new lease is opening until its first orders have come, and while it works on them. */
   boolean isOpening() {
-    return regions.all().isEmpty()
-        || regions.all().stream().anyMatch(region -> region.state() == RegionState.OPENING);
+    return regions.all().isEmpty() || regions.all().stream().anyMatch(Region::isBeingRebuilt);
   }
 
   List<Metric> metrics() {

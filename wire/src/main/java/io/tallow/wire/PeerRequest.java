@@ -26,8 +26,8 @@ public sealed interface PeerRequest<R> extends Request<R> {
   /**
    * Names the process.
    *
-   * @param isBusyOpening it is a storage node with regions still to open, on a host that has no
-   *     cores to spare
+   * @param isBusyOpening it is a storage node that is opening regions, on a host that has no cores
+   *     to spare
    */
   record Life(long bootId, @Since(value = 7, hint = true) boolean isBusyOpening) {}
 

@@ -54,6 +54,7 @@ final class Opening {
   /** Takes the newest spec, because repair may have moved the log or the objects meanwhile. */
   private void attempt() {
     isTakeover = false;
+    region.setAwaitsRetry(false);
     if (region.state() == RegionState.OPENING) {
       RegionSpec spec = region.spec();
       rebuild(flushes ->
@@ -122,6 +123,7 @@ final class Opening {
           region.spec().regionId(),
           TallowException.of(failure).getMessage());
     }
+    region.setAwaitsRetry(true);
     services.loop().schedule(BACKOFF.after(failures), this::attempt);
   }
 }

@@ -36,6 +36,7 @@ public final class Region {
   private RegionSpec spec;
   private TableSchema schema;
   private RegionState state = RegionState.OPENING;
+  private boolean awaitsRetry;
   private CompletableFuture<Done> settled = new CompletableFuture<>();
   private @Nullable RegionStore store;
   private CompletableFuture<Done> earlierWrites = CompletableFuture.completedFuture(Done.DONE);
@@ -69,6 +70,15 @@ public final class Region {
 
   public RegionState state() {
     return state;
+  }
+
+  /** Whether an attempt to open it is under way. One that cannot open mostly waits for the next. */
+  public boolean isBeingRebuilt() {
+    return state == RegionState.OPENING && !awaitsRetry;
+  }
+
+  void setAwaitsRetry(boolean awaits) {
+    awaitsRetry = awaits;
   }
 
   public RegionFolder folder() {

@@ -21,6 +21,7 @@ import io.tallow.cli.cluster.Trainee;
 import io.tallow.cli.common.Logging;
 import io.tallow.cli.common.TypedText;
 import io.tallow.cli.server.CredentialsCommand;
+import io.tallow.cli.server.NativeLibraries;
 import io.tallow.cli.server.QuickOptions;
 import io.tallow.cli.server.ServerCommand;
 import io.tallow.model.TallowException;
@@ -81,6 +82,9 @@ public final class Tallow {
       }
     } catch (IOException | RuntimeException failure) {
       System.exit(report(failure, new PrintWriter(System.err, true, System.err.charset())));
+    }
+    if (arguments.length > 0 && arguments[0].equals("import")) {
+      NativeLibraries.loadForImport();
     }
     CommandLine command = commandLine(arguments);
     int status = command.execute(arguments);

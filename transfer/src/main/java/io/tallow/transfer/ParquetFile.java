@@ -91,6 +91,11 @@ record ParquetFile(Path path, List<ParquetColumn> columns, long count, String no
   private static TransferException unreadable(Exception failure) {
     var reasons = new LinkedHashSet<String>();
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof LinkageError) {
+        return new TransferException(
+            "cannot load the native code that unpacks Parquet. If the temporary folder and your home are mounted noexec, name another folder with TALLOW_JAVA_OPTIONS=-Djava.io.tmpdir=FOLDER",
+            failure);
+      }
       reasons.add(String.valueOf(cause.getMessage()));
     }
     return new TransferException(

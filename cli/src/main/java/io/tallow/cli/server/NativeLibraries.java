@@ -33,6 +33,22 @@ public final class NativeLibraries {
         && System.getProperty("os.arch").equals("amd64");
   }
 
+  /** For Parquet's codecs. Where the temporary folder allows it, they load at their first use. */
+  public static void loadForImport() {
+    if (!allowsCode(temporaryFolder())) {
+      try {
+        unpackIn(Path.of(System.getProperty("user.home")), NativeLibraries::loadCodecs);
+      } catch (IOException | LinkageError | SnappyError _) {
+        // Most files need none, and one that does says so.
+      }
+    }
+  }
+
+  private static void loadCodecs() {
+    Native.load();
+    var _ = Snappy.maxCompressedLength(0);
+  }
+
   static synchronized void load(NodeKind kind, boolean tls, Path nodeFolder) throws IOException {
     Path zstd = Path.of(System.getProperty("java.library.path"), ZSTD);
     boolean isUnpacked = Files.isExecutable(zstd);
@@ -66,23 +82,41 @@ public final class NativeLibraries {
   /** Unpacks them in the temporary folder, or in the node's own if code cannot run from there. */
   private static void unpackAndLoad(NodeKind kind, boolean tls, Path nodeFolder)
       throws IOException {
-    Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
-    Path folder =
-        Files.createTempDirectory(allowsCode(temporary) ? temporary : nodeFolder, "tallow-native");
+    Path temporary = temporaryFolder();
+    boolean isUsable = allowsCode(temporary);
     try {
-      FOLDER_PROPERTIES.forEach(
-          name -> System.getProperties().putIfAbsent(name, folder.toString()));
-      loadAll(kind, tls);
+      unpackIn(
+          isUsable ? temporary : nodeFolder,
+          () -> {
+            loadAll(kind, tls);
+            // A gateway needs it only for Parquet, so it unpacks it at its first use if it can.
+            if (kind == NodeKind.GATEWAY && !isUsable) {
+              Native.load();
+            }
+          });
     } catch (LinkageError | SnappyError failure) {
       throw new IOException(
           "cannot load native code from %s or %s. If both are mounted noexec, name another folder with TALLOW_JAVA_OPTIONS=-Djava.io.tmpdir=FOLDER"
               .formatted(temporary, nodeFolder),
           failure);
+    }
+  }
+
+  private static void unpackIn(Path parent, Runnable loading) throws IOException {
+    Path folder = Files.createTempDirectory(parent, "tallow-native");
+    try {
+      FOLDER_PROPERTIES.forEach(
+          name -> System.getProperties().putIfAbsent(name, folder.toString()));
+      loading.run();
     } finally {
       // Another node of this process must not be sent to a folder that is gone.
       FOLDER_PROPERTIES.forEach(name -> System.getProperties().remove(name, folder.toString()));
       Folders.delete(folder);
     }
+  }
+
+  private static Path temporaryFolder() {
+    return Path.of(System.getProperty("java.io.tmpdir"));
   }
 
   private static boolean allowsCode(Path folder) {

@@ -3,6 +3,8 @@ package io.tallow.acceptance.platform;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallow.client.ClusterFile;
 import io.tallow.client.Pause;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A supervised host whose nodes are restarted from a shell, and from another installation. */
@@ -143,6 +146,40 @@ class UpgradedHostTest {
     } finally {
       roll.destroyForcibly().waitFor();
     }
+  }
+
+  /** That release gives its nodes other flags, and an image fits only its own. */
+  @Test
+  @Timeout(1500)
+  @EnabledIfEnvironmentVariable(named = "TALLOW_V6", matches = ".+")
+  void imagesServeAnEarlierSupervisorAndTheOneAfterIt() throws Exception {
+    assumeTrue(Files.isExecutable(Path.of("../warmstart/target/warmstart")), "needs warmstart");
+    Path release = releases.install("imaged");
+    Programs.run(List.of(release + "/warmstart/build"));
+    supervise(Path.of(System.getenv("TALLOW_V6")).resolve("../..").normalize());
+
+    try {
+      ProcessBuilder images = clusterCommand(release, "images");
+      images.environment().put("TALLOW_JAVA_OPTIONS", SERVICE_FLAG);
+      assertThat(Programs.run(images)).doesNotContain("Exception", "restart its service");
+    } catch (IOException refusal) {
+      assertThat(refusal).hasMessageFindingMatch("this kernel|cannot read /proc");
+      abort(refusal.getMessage());
+    }
+    cluster(release, "roll", "--settle=1ms");
+    assertAllStartedFromImages(release);
+
+    stopSupervisors();
+    supervise(release);
+    assertAllStartedFromImages(release);
+  }
+
+  private void assertAllStartedFromImages(Path release) throws IOException {
+    assertThat(Programs.run(clusterCommand(release, "status")).lines())
+        .filteredOn(line -> line.startsWith("Images"))
+        .singleElement()
+        .asString()
+        .matches(".* started (from an image|without an image: this system cannot restore.*)");
   }
 
   /** Those hold only this one of the two locks. */

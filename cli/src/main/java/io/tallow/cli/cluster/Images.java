@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * The images of warm JVMs from which a folder's nodes start, with their code already compiled. The
@@ -113,9 +114,8 @@ record Images(ClusterFolder cluster, Layout layout, Release release) {
   /** Replaces the images, and deletes those of other options unless other clusters may use them. */
   void makeAgain() throws IOException {
     requireTool(release);
-    make(true);
+    List<Path> used = make(true);
     if (!Files.isSymbolicLink(folderOf(cluster))) {
-      List<Path> used = KINDS.stream().map(kind -> image(kind, jvm(kind))).toList();
       try (var files = Files.newDirectoryStream(folderOf(cluster), "*.{image,draft}")) {
         for (Path file : files) {
           if (!used.contains(file)) {
@@ -126,7 +126,8 @@ record Images(ClusterFolder cluster, Layout layout, Release release) {
     }
   }
 
-  private void make(boolean again) throws IOException {
+  /** Returns the images that the nodes may use. */
+  private List<Path> make(boolean again) throws IOException {
     // An image names its start-up cache, so a cache that came later would make it useless.
     boolean forZgc = NodeLauncher.mostUseZgc(layout);
     StartCache cache = HostCache.choose(cluster, release, forZgc);
@@ -138,23 +139,61 @@ record Images(ClusterFolder cluster, Layout layout, Release release) {
     }
     boolean isNew = !Files.isDirectory(folderOf(cluster));
     Files.createDirectories(folderOf(cluster));
-    Map<NodeKind, ProcessBuilder> savers = new EnumMap<>(NodeKind.class);
-    for (NodeKind kind : KINDS) {
-      if (!layout.withRole(kind).isEmpty() && (again || !succeeds(command("check", kind)))) {
-        savers.put(kind, command("save", kind));
-      }
-    }
-    if (!savers.isEmpty()) {
-      System.err.println("Training images of warm JVMs, which takes a minute or more...");
-      try {
-        ImageTraining.run(release, savers, usesTls());
-      } catch (IOException failure) {
-        if (isNew) {
-          folderOf(cluster).toFile().delete();
+    List<Path> used = new ArrayList<>();
+    for (Map<NodeKind, List<String>> jvms : List.of(ownJvms(), supervisorsJvms())) {
+      Map<NodeKind, ProcessBuilder> savers = new EnumMap<>(NodeKind.class);
+      for (var entry : jvms.entrySet()) {
+        NodeKind kind = entry.getKey();
+        List<String> jvm = entry.getValue();
+        if (!layout.withRole(kind).isEmpty() && !used.contains(image(kind, jvm))) {
+          used.add(image(kind, jvm));
+          if (again || !succeeds(command("check", kind, jvm))) {
+            savers.put(kind, command("save", kind, jvm));
+          }
         }
-        throw failure;
+      }
+      if (!savers.isEmpty()) {
+        train(savers, isNew);
       }
     }
+    return used;
+  }
+
+  private void train(Map<NodeKind, ProcessBuilder> savers, boolean isNew) throws IOException {
+    System.err.println("Training images of warm JVMs, which takes a minute or more...");
+    try {
+      ImageTraining.run(release, savers, usesTls());
+    } catch (IOException failure) {
+      if (isNew) {
+        folderOf(cluster).toFile().delete();
+      }
+      throw failure;
+    }
+  }
+
+  private Map<NodeKind, List<String>> ownJvms() {
+    Map<NodeKind, List<String>> jvms = new EnumMap<>(NodeKind.class);
+    KINDS.forEach(kind -> jvms.put(kind, jvm(kind)));
+    return jvms;
+  }
+
+  /** A supervisor of another release starts the nodes until its service restarts. */
+  private Map<NodeKind, List<String>> supervisorsJvms() throws IOException {
+    var supervisor = new Supervisor(cluster);
+    if (!supervisor.runs()) {
+      return Map.of();
+    }
+    Optional<Release> other = supervisor.release();
+    try {
+      if (other.isPresent()) {
+        return OtherLauncher.jvms(other.get(), cluster, release, KINDS);
+      }
+    } catch (ReflectiveOperationException _) {
+      // It is older than images.
+    }
+    System.err.println(
+        "If `tallow host` runs another release, restart its service before it can use the images.");
+    return Map.of();
   }
 
   /** Makes those that are missing for {@code tallow server}, with this process's variables. */
@@ -186,15 +225,15 @@ record Images(ClusterFolder cluster, Layout layout, Release release) {
     return check.redirectError(Redirect.DISCARD).start().onExit().join().exitValue() == 0;
   }
 
-  private ProcessBuilder command(String verb, NodeKind kind) {
-    List<String> jvm = jvm(kind);
+  private ProcessBuilder command(String verb, NodeKind kind, List<String> jvm) {
     var builder = new ProcessBuilder(tool().toString(), verb, image(kind, jvm).toString());
     builder.command().addAll(jvm);
     NodeLauncher.limitArenas(builder);
     return asForImages(builder);
   }
 
-  private List<String> jvm(NodeKind kind) {
+  /** Other releases call it: see {@link OtherLauncher}. */
+  List<String> jvm(NodeKind kind) {
     return NodeLauncher.jvm(layout, kind, release, cluster);
   }
 

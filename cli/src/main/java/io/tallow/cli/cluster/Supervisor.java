@@ -7,10 +7,15 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.tallow.client.Pause;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The {@code tallow host} of a folder, as other commands see it. */
 final class Supervisor {
@@ -43,6 +48,36 @@ final class Supervisor {
 
   boolean runs() throws IOException {
     return isHeld(lock);
+  }
+
+  /** The release that it runs, if its process can be seen and that release is still installed. */
+  Optional<Release> release() {
+    return ProcessHandle.allProcesses()
+        .filter(process -> commandOf(process).contains("host") && hasLockOpen(process))
+        .findAny()
+        .flatMap(process -> Release.of(commandOf(process)));
+  }
+
+  private static List<String> commandOf(ProcessHandle process) {
+    ProcessHandle.Info info = process.info();
+    return Stream.concat(info.command().stream(), info.arguments().stream().flatMap(Stream::of))
+        .toList();
+  }
+
+  private boolean hasLockOpen(ProcessHandle process) {
+    try (Stream<Path> open = Files.list(Path.of("/proc/" + process.pid() + "/fd"))) {
+      return open.anyMatch(this::isLock);
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  private boolean isLock(Path file) {
+    try {
+      return Files.isSameFile(file, lock);
+    } catch (IOException closed) {
+      return false;
+    }
   }
 
   /** A supervisor before 0.4.0 would take each node back to its own release at a restart. */

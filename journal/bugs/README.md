@@ -80,6 +80,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Deletes, updates and upserts
 
+- [Full disks left a `DELETE` one second to count](full-disks-left-a-delete-one-second.md) (`EmptyingTest`)
 - [A correction ran twice under its key](a-correction-ran-twice-under-its-key.md) (`RepeatedCorrectionTest`, `RepeatedInsertTest`)
 - [A correction read another half done](a-correction-read-another-half-done.md) (`HalfSettledTest`)
 - [A correction refused a slow subquery](a-correction-refused-a-slow-subquery.md) (`CorrectionsBesideWritersTest`)
@@ -390,6 +391,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Import and export
 
+- [Parquet failed with a `noexec` temporary folder](parquet-failed-with-a-noexec-temporary-folder.md) (`NativeCodeTest`)
 - [An import passed its check, and stopped at a closed time](an-import-stopped-at-a-closed-time.md) (`DeclaredTablesTest`)
 - [A day that was taken for a field](a-day-that-was-taken-for-a-field.md) (`TimeWeightedTest`)
 - [A million series at one moment could not be exported](a-million-series-could-not-be-exported.md) (`ImportExportTest`)
@@ -637,6 +639,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Health and failover
 
+- [A stuck region kept gateways closed](a-stuck-region-kept-gateways-closed.md) (`LostRegionTest`, `GatewayStartTest`)
 - [A dead disk stood for its host](a-dead-disk-stood-for-its-host.md) (`PactWitnessesTest`)
 - [A fatal flush killed four nodes](a-fatal-flush-killed-four-nodes.md) (`FatalWorkTest`)
 - [A full link failed sound nodes over](a-full-link-failed-sound-nodes-over.md) (`HealthTest`)
@@ -723,6 +726,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Upgrades
 
+- [Images were not used after an upgrade](images-were-not-used-after-an-upgrade.md) (`UpgradedHostTest`)
 - [An operation's idempotency key changed with the release](a-key-changed-with-the-release.md) (`OperationKeysTest`)
 - [A backup was shared before version 4](a-backup-was-shared-before-version-4.md) (`CopiedBackupTest`, `RebootedCoordinatorsTest`)
 - [A lost region barred an upgrade](a-lost-region-barred-an-upgrade.md) (`ClusterFolderTest`)

@@ -7,7 +7,9 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,13 +87,7 @@ final class EmptyingTest extends SqlStage {
 
   @Test
   void itNeedsNoRoomOnTheDisks() {
-    var lines = new StringBuilder();
-    while (written < 5000) {
-      lines.append("t,k=k%d v=1i %<d\n".formatted(++written));
-    }
-    assertThat(stage.await(client.write(DATABASE, lines.toString())).status()).isEqualTo(204);
-    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(250 << 10));
-    stage.world.runFor(Duration.ofSeconds(3));
+    fillTheDisks();
     var deletion = delete();
     while (!deletion.isDone()) {
       var query = client.sql(DATABASE, "SELECT count(*) FROM t", "q", () -> completedFuture(null));
@@ -100,6 +96,34 @@ final class EmptyingTest extends SqlStage {
     assertThat(stage.await(deletion).error()).isEmpty();
     assertThat(reported()).isEqualTo(written);
     assertThat(count("t")).isZero();
+  }
+
+  @Test
+  void fullDisksLeaveItTheSameTimeToCount() {
+    fillTheDisks();
+    var slowed = new AtomicBoolean();
+    stage.atCommit(
+        this::isHeld,
+        () -> {
+          slowed.set(true);
+          List<Machine> owners = stage.cluster.machines(Role.STORAGE);
+          owners.forEach(Machine::pause);
+          stage.world.schedule(Duration.ofSeconds(2), () -> owners.forEach(Machine::resume));
+        });
+
+    assertThat(stage.await(delete()).error()).isEmpty();
+    assertThat(slowed).isTrue();
+    assertThat(reported()).isEqualTo(written);
+  }
+
+  private void fillTheDisks() {
+    var lines = new StringBuilder();
+    while (written < 5000) {
+      lines.append("t,k=k%d v=1i %<d\n".formatted(++written));
+    }
+    assertThat(stage.await(client.write(DATABASE, lines.toString())).status()).isEqualTo(204);
+    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(250 << 10));
+    stage.world.runFor(Duration.ofSeconds(3));
   }
 
   private boolean isHeld() {

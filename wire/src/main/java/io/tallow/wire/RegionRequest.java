@@ -145,8 +145,7 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
    *
    * @param id rises with each correction of a table
    * @param correction an encoded {@code Correction}
-   * @param onlyCounts whether the region is held, and the number of its rows is all that is wanted.
-   *     An owner of 0.5.0 stages the correction all the same, which needs room on the disks.
+   * @param onlyCounts whether the region is held, and the number of its rows is all that is wanted
    */
   @Since(5)
   record PrepareCorrection(

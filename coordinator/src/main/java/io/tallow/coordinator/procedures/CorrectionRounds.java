@@ -103,7 +103,7 @@ final class CorrectionRounds {
                 : between.apply(() -> prepare(database, correction, between, then)));
   }
 
-  /** Counts the rows of a held table. An owner of 0.5.0 stages their deletion to do so. */
+  /** Counts the rows of a held table. */
   Outcome<Task, Change> countRows(
       String database,
       Function<Supplier<Outcome<Task, Change>>, Outcome<Task, Change>> between,

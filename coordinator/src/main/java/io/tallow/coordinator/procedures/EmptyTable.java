@@ -35,9 +35,6 @@ record EmptyTable(
     implements Task {
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(20);
 
-  /** An owner of 0.5.0 flushes before it counts, and would wait for room. */
-  private static final Duration LONGEST_HOLD_ON_FULL_DISKS = Duration.ofSeconds(1);
-
   /** The deletion that counts the rows, and the wall time at which the table was held for it. */
   record Hold(CorrectRows.Job counting, long since) {}
 
@@ -107,15 +104,10 @@ record EmptyTable(
 
   private Outcome<Task, Change> whileHeld(
       Context context, Hold held, Supplier<Outcome<Task, Change>> then) {
-    boolean areFull = context.fitness().areDisksFull();
-    Duration limit = areFull ? LONGEST_HOLD_ON_FULL_DISKS : LONGEST_HOLD;
-    if (Math.abs(context.wallNanos() - held.since()) > limit.toNanos()) {
+    if (Math.abs(context.wallNanos() - held.since()) > LONGEST_HOLD.toNanos()) {
       throw new TallowException(
           ErrorCode.UNAVAILABLE,
-          (areFull
-                  ? "the disks are too full to count the rows"
-                  : "the rows were not counted in time")
-              + ", and none was deleted; TRUNCATE needs no count");
+          "the rows were not counted in time, and none was deleted; TRUNCATE needs no count");
     }
     return held.counting().regions(context).stream().anyMatch(context.state()::isFailingOver)
         ? pause(context)

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A hand-over leaves nothing acknowledged out of the archive (S30). */
 final class HandOverTest extends SqlStage {
@@ -299,6 +300,33 @@ final class HandOverTest extends SqlStage {
         .contains("was cancelled");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCancellationThatOverrulesARehearsalStopsLaterAndRunningRestores(boolean wasRefusedFirst) {
+    begin();
+    Wish named = handOver();
+    new StageArchive(new Stage(2), archive.folder()).restore(DATABASE, DATABASE, named, Ttl.KEEP);
+    Stage there = new Stage(3);
+    var release = there.cluster.holdStorageRequests(ArchiveRequest.RecoverRegion.class::isInstance);
+    var restore =
+        new Operation.Restore(DATABASE, "" + archive.folder(), Ttl.KEEP, 0, null, named, true);
+    long id = there.await(there.start(restore)).id();
+    there.until("its copies", () -> there.isAt("restore", "copy"));
+
+    if (wasRefusedFirst) {
+      assertThat(cancel()).contains(TAKEN);
+    }
+    assertThat(stage.run(new Operation.CancelHandOver(number(), true)).failure()).isNull();
+    release.complete(null);
+    there.until("its end", () -> there.ledger().result(id) != null);
+    assertThat(there.ledger().result(id).failure()).asString().contains("was cancelled");
+    var second = new StageArchive(there, archive.folder());
+    assertThat(second.tryRestore(DATABASE, DATABASE, named, Ttl.KEEP)).contains("was cancelled");
+
+    second.restore(DATABASE, DATABASE, handOver(), Ttl.KEEP);
+    assertThat(cancel()).contains(TAKEN);
+  }
+
   @Test
   void aCancellationThatFailedAfterItsUploadSpoilsNoLaterHandOver() {
     begin();
@@ -417,6 +445,8 @@ final class HandOverTest extends SqlStage {
         archive.stage(), "/claims/", new TallowException(ErrorCode.INVALID_VALUE, "no permission"));
     assertThat(archive.tryRestore(DATABASE, DATABASE, named, Ttl.KEEP))
         .contains("--old-site-stopped");
+    assertThat(archive.tryRestore(DATABASE, DATABASE, named.withOldSiteStopped(), Ttl.KEEP, true))
+        .contains("leave out --attach");
     archive.restore("copy", DATABASE, named, Ttl.KEEP);
     archive.restore(DATABASE, DATABASE, named.withOldSiteStopped(), Ttl.KEEP);
     assertThat(outcomes()).isEmpty();

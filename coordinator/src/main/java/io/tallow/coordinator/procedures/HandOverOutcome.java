@@ -19,6 +19,10 @@ import java.util.concurrent.CompletableFuture;
  * <p>A try to cancel can fail, and its upload can still land at any later time. So the tries are
  * numbered from 1, and each has a file. A try needs all files up to its own. Another site takes the
  * first file that is not cancelled, and so stops every later try.
+ *
+ * <p>A forced try <em>overrules</em> a file that is taken, by another file beside it. Restores then
+ * read it as cancelled. Later tries do not, since that upload too may land after its try has
+ * failed.
  */
 record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
   /** For each file. Writes are refused meanwhile. */
@@ -35,17 +39,18 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
 
   /** The first try from this one on whose file is not cancelled. */
   CompletableFuture<Integer> firstOpen(int attempt) {
-    return read(folder, idOf(attempt))
-        .thenCompose(
-            outcome -> isCancelled(outcome) ? firstOpen(attempt + 1) : completedFuture(attempt));
+    return isClosed(folder, idOf(attempt))
+        .thenCompose(isClosed -> isClosed ? firstOpen(attempt + 1) : completedFuture(attempt));
   }
 
   /** Fails unless the old site may serve again. */
-  CompletableFuture<Done> cancel(int attempt) {
+  CompletableFuture<Done> cancel(int attempt, boolean force) {
     return inTime(folder.requireAnyHistory())
-        .thenCompose(_ -> cancelFrom(1, attempt))
+        .thenCompose(_ -> cancelFrom(1, attempt, force))
         .handle((isOwn, failure) -> {
-          if (failure != null) {
+          if (force) {
+            return Done.DONE;
+          } else if (failure != null) {
             throw new TallowException(
                 ErrorCode.INVALID_VALUE,
                 TallowException.of(failure).getMessage()
@@ -61,7 +66,7 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
   }
 
   /** It reads on past its own file, which a deposed leader may have written long ago. */
-  private CompletableFuture<Boolean> cancelFrom(int attempt, int own) {
+  private CompletableFuture<Boolean> cancelFrom(int attempt, int own, boolean force) {
     String file = ArchiveFolder.outcomeOf(idOf(attempt));
     CompletableFuture<Optional<String>> outcome =
         attempt > own
@@ -72,8 +77,19 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
                 .thenCompose(_ -> folder.files().read(file))
                 .thenApply(bytes -> Optional.of(new String(bytes, UTF_8)));
     return inTime(outcome)
-        .thenCompose(found ->
-            isCancelled(found) ? cancelFrom(attempt + 1, own) : completedFuture(found.isEmpty()));
+        .thenCompose(found -> {
+          if (isCancelled(found)) {
+            return cancelFrom(attempt + 1, own, force);
+          }
+          return found.isPresent() && force
+              ? overrule(attempt).thenCompose(_ -> cancelFrom(attempt + 1, own, true))
+              : completedFuture(found.isEmpty());
+        });
+  }
+
+  private CompletableFuture<Done> overrule(int attempt) {
+    String file = ArchiveFolder.overrulingOf(idOf(attempt));
+    return inTime(folder.files().writeIfAbsent(file, CANCELLED.getBytes(UTF_8)));
   }
 
   private <T> CompletableFuture<T> inTime(CompletableFuture<T> work) {
@@ -111,9 +127,9 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
           }
           return Done.DONE;
         })
-        .thenCompose(_ -> read(folder, id))
-        .thenApply(outcome -> {
-          if (isCancelled(outcome)) {
+        .thenCompose(_ -> isClosed(folder, id))
+        .thenApply(isClosed -> {
+          if (isClosed) {
             throw cancelled();
           }
           return Done.DONE;
@@ -141,6 +157,18 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
         "that hand-over was made at cluster version 6, and no later round shows whether it was"
             + " cancelled. Let the old site run. If it is stopped, and has taken no write since the"
             + " hand-over, add --old-site-stopped");
+  }
+
+  /** Whether no site may take over by this file. */
+  private static CompletableFuture<Boolean> isClosed(ArchiveFolder folder, String id) {
+    return read(folder, id)
+        .thenCompose(outcome ->
+            outcome.isEmpty() || isCancelled(outcome)
+                ? completedFuture(outcome.isPresent())
+                : folder
+                    .files()
+                    .readIfSound(ArchiveFolder.overrulingOf(id))
+                    .thenApply(Optional::isPresent));
   }
 
   private static boolean isCancelled(Optional<String> outcome) {

@@ -102,11 +102,12 @@ public sealed interface HandOverSite extends Task {
     return attempt != 0 && attempt <= present.voidTries();
   }
 
-  private static CompletableFuture<Done> cancelInFolder(Context context, long number, int attempt) {
+  private static CompletableFuture<Done> cancelInFolder(
+      Context context, long number, int attempt, boolean force) {
     var folder =
         new ArchiveFolder(
             context.environment().loop(), requireNonNull(context.state().archive()).folder());
-    return new HandOverOutcome(folder, context.config().clusterId(), number).cancel(attempt);
+    return new HandOverOutcome(folder, context.config().clusterId(), number).cancel(attempt, force);
   }
 
   /** A lease that is granted from now on learns the same with its grant. */
@@ -283,7 +284,9 @@ public sealed interface HandOverSite extends Task {
       }
       return context.call(
           "the archive's folder",
-          _ -> cancelInFolder(context, number, attempt).handle((_, failure) -> failure == null),
+          _ ->
+              cancelInFolder(context, number, attempt, false)
+                  .handle((_, failure) -> failure == null),
           isCancelled -> isCancelled ? reopen(context) : context.done());
     }
 
@@ -315,10 +318,7 @@ public sealed interface HandOverSite extends Task {
       }
       return context.call(
           "the archive's folder",
-          _ ->
-              force
-                  ? cancelInFolder(context, number, attempt).exceptionally(_ -> Done.DONE)
-                  : cancelInFolder(context, number, attempt),
+          _ -> cancelInFolder(context, number, attempt, force),
           _ -> reopen(context));
     }
 

@@ -385,6 +385,13 @@ public sealed interface Restore extends Task {
           folder ->
               folder
                   .claimToRead(requireNonNull(job.claim()))
+                  .exceptionally(failure -> {
+                    TallowException error = TallowException.of(failure);
+                    throw new TallowException(
+                        error.code(),
+                        error.getMessage()
+                            + "; if this site may only read there, leave out --attach");
+                  })
                   .thenCompose(_ -> folder.floor(point.history())),
           floor -> {
             RestoreSource.requireKept(point, floor);

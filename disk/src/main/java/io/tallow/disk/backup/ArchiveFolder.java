@@ -23,6 +23,7 @@ import java.util.regex.Pattern;
  * claims/HISTORY
  * claims/attach-RANDOM
  * claims/hand-over-ID
+ * claims/overruled-ID
  * claims/probe-ID
  * histories/HISTORY/files/HUNDRED/ROUND-RANDOM
  * histories/HISTORY/chains/CHAIN/MARKER
@@ -154,6 +155,11 @@ public record ArchiveFolder(BackupFolder files) {
   /** It is no claim, and lies where release 0.6.0 passes over it. */
   public static String outcomeOf(String handOver) {
     return CLAIMS + "/hand-over-" + handOver;
+  }
+
+  /** It lies beside the outcome of a takeover that a forced cancellation has set aside. */
+  public static String overrulingOf(String handOver) {
+    return CLAIMS + "/overruled-" + handOver;
   }
 
   /** It lies beside the outcome, and only shows that a site could write there. */

@@ -74,6 +74,6 @@ A backup of 5,000 small unflushed tables to MinIO took 84 s, on three cores that
 
 - **`local_for`.** It must page the manifest, whose section grows by a place for each object. It also needs a policy in `RemoteFetcher`, which now fetches everything, and a claim that lasts.
 - A region reads its log's pieces one after another, two requests for each round since its last flush. At 30 ms a request that should cost about 2 s for each 64 regions. Only a local store was measured.
-- A write into a span that a raised TTL has regained needs the expired rows purged first. A compaction does that, and none reads a remote object, since a silent archive then stopped flushes. So the write gets a 503 until its region is fetched (`AttachTest`). Masking those rows, as a correction does, would need no read. That was not tried.
+- A write into a span that a raised TTL has regained needs the expired rows purged first. A compaction does that, and none reads a remote object, since a silent archive then stopped flushes. So the write gets a 503 until its region is fetched (`AttachTest`). Masking those rows, as a correction does, would need no read. That was [done later](bugs/a-raised-ttl-waited-for-the-fetch.md).
 - An attach does not check that the disks have room for the history.
 - Nothing reads the archive's objects back before they are needed.

@@ -483,6 +483,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A blackout failed a block that held its tables](a-blackout-failed-a-held-block.md) (`BlockCommitTest`)
 - [A failed cancellation still counted](a-failed-cancellation-still-counted.md) (`HandOverTest`)
 - [A restore missed a cancellation by 0.6.0](a-restore-missed-a-cancellation-by-0-6-0.md) (`HandOverTest`, `S3ArchiveTest`)
+- [A forced cancellation after a rehearsal left no trace](a-forced-cancellation-left-no-trace.md) (`HandOverTest`)
 - [A hand-over from 0.6.0 was refused](a-hand-over-from-0-6-0-was-refused.md) (`EarlierArchiveTest`, `HandOverTest`)
 - [The keys of a dropped database stayed behind](the-keys-of-a-dropped-database-stayed-behind.md) (`HandOverTest`)
 - [An archivist whose uploads hung stayed in office](an-archivist-whose-uploads-hung-stayed.md) (`ArchiveFoldersTest`)
@@ -494,6 +495,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A moment amid a restore had its database, empty](a-moment-amid-a-restore.md) (`ArchiveFoldersTest`)
 - [A refused write landed after a cancelled hand-over](a-refused-write-landed-after-a-cancelled-hand-over.md) (`SiteChangeUnderFaultsTest`, `HandOverTest`)
 - [A restore refused collectors' lines for good](a-restore-refused-collectors-for-good.md) (`ArchiveFoldersTest`)
+- [A write into a raised TTL waited for the fetch](a-raised-ttl-waited-for-the-fetch.md) (`AttachTest`)
 - [A silent bucket stopped flushes and recent queries](a-silent-bucket-stopped-flushes.md) (`AttachTest`)
 - [A slewed clock tore checkpoints](a-slewed-clock-tore-checkpoints.md) (`CheckpointOrderTest`, `LeaderClockTest`)
 - [An empty `--at` restored the latest moment](an-empty-at-restored-the-latest-moment.md) (`S3ArchiveTest`)

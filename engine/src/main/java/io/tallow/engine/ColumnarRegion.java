@@ -293,6 +293,11 @@ final class ColumnarRegion implements RegionStore, HeirStore {
   }
 
   @Override
+  public long oldestUnmaskedTime() {
+    return versions.current().manifest.minUnmaskedTime();
+  }
+
+  @Override
   public void forgetSummaries() {
     // Summaries are filed under the number. Its low half alone tells the regions apart.
     number += 1L << Integer.SIZE;
@@ -382,6 +387,13 @@ final class ColumnarRegion implements RegionStore, HeirStore {
     if (staged != null && hasForeignStage(schema)) {
       return settle(staged.id(), false, nowNanos);
     }
+    TableSchema kept = RollupKeeper.sparingUnsealed(schema, contents, nowNanos);
+    if (staged == null
+        && !isPreparing
+        && contents.objects().stream().anyMatch(StoredObject::isRemote)
+        && contents.minUnmaskedTime() < kept.expiredBefore()) {
+      return maskExpired(contents, kept, nowNanos);
+    }
     Set<ObjectName> held = new HashSet<>(inPreparation);
     held.addAll(staged == null ? Set.of() : staged.read());
     held.addAll(Corrections.namesOf(contents.objects().stream().filter(StoredObject::isRemote)));
@@ -389,7 +401,7 @@ final class ColumnarRegion implements RegionStore, HeirStore {
         new CompactionPolicy(
                 range,
                 contents,
-                RollupKeeper.sparingUnsealed(schema, contents, nowNanos),
+                kept,
                 nowNanos,
                 mostRuns,
                 contents.runsThrough(held),
@@ -402,6 +414,24 @@ final class ColumnarRegion implements RegionStore, HeirStore {
     return plan == null || plan.input().stream().anyMatch(StoredObject::isRemote)
         ? null
         : new Replacement(plan, !full && plan.mergesRecentRows() ? Effort.QUICK : Effort.THOROUGH);
+  }
+
+  /**
+   * Writes to the times of an earlier TTL wait for its rows to go, and no rewrite may read them.
+   */
+  private Rewrite maskExpired(Manifest contents, TableSchema kept, long nowNanos) {
+    return new Replacement(relisting(contents, kept, nowNanos), Effort.QUICK) {
+      @Override
+      CompletableFuture<Manifest> contents() {
+        return super.contents()
+            .thenApply(next -> next.maskingBefore(kept.expiredBefore(), nowNanos));
+      }
+    };
+  }
+
+  private RewritePlan relisting(Manifest contents, TableSchema kept, long nowNanos) {
+    return new RewritePlan(
+        RewritePlan.Kind.COMPACTION, range, contents, 0, 0, List.of(), kept, nowNanos);
   }
 
   @Override
@@ -484,10 +514,7 @@ final class ColumnarRegion implements RegionStore, HeirStore {
   @Override
   public Rewrite relist(TableSchema schema, long nowNanos) {
     TableSchema kept = RollupKeeper.sparingUnsealed(schema, readable(), nowNanos);
-    return new Replacement(
-        new RewritePlan(
-            RewritePlan.Kind.COMPACTION, range, readable(), 0, 0, List.of(), kept, nowNanos),
-        Effort.QUICK);
+    return new Replacement(relisting(readable(), kept, nowNanos), Effort.QUICK);
   }
 
   @Override

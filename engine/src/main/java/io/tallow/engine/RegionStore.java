@@ -180,6 +180,9 @@ public interface RegionStore {
   /** Returns the earliest time in those objects, expired or not, or {@code Long.MAX_VALUE}. */
   long oldestStoredTime();
 
+  /** The same, without the oldest rows if a mask hides them all. */
+  long oldestUnmaskedTime();
+
   /** Drops what earlier scans have summarized, since it may count rows that were deleted. */
   void forgetSummaries();
 

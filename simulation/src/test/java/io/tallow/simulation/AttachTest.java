@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A second site serves from the archive while it fetches (S29). */
 final class AttachTest extends SqlStage {
@@ -312,26 +311,50 @@ final class AttachTest extends SqlStage {
     assertThat(readersClaims()).isEqualTo(before);
   }
 
-  @Test
-  @ExpectedToFail("the expired rows must be purged first, and no compaction reads a remote object")
-  void aWriteIntoARaisedTtlNeedsNoFetch() {
+  /** The shorter TTL takes whole objects, or ends in the middle of one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"30 days", "957 hours", "132 hours"})
+  void aWriteIntoARaisedTtlNeedsNoFetchAndBringsNoRowBack(String ttl) {
     attach();
-    assertThat(writeIntoARaisedTtl().error()).isEmpty();
-  }
+    second.run("ALTER TABLE t SET (ttl = '%s')".formatted(ttl), RESTORE);
+    String left =
+        "SELECT k, sum(n), min(time), max(time) FROM t WHERE n <> 50 GROUP BY 1 ORDER BY 1";
+    List<List<Object>> before = second.rows(left);
+    long sum = sumThere();
+    assertThat(sum).isBetween(1L, ALL - 1);
 
-  @Test
-  void aWriteIntoARaisedTtlIsStoredOnceItsRegionIsFetched() {
-    attach();
-    var _ = writeIntoARaisedTtl();
+    second.run(days(50, 50));
+    Runnable check =
+        () -> {
+          assertThat(second.rows(left)).isEqualTo(before);
+          assertThat(sumThere()).isEqualTo(sum + 50);
+          assertThat(second.rows("SELECT k, last(n, time) FROM t GROUP BY 1"))
+              .hasSameSizeAs(before);
+        };
+    check.run();
+    splitAndFailOver();
+    check.run();
+    assertThat(second.stage.running("attach") != null).isEqualTo(ttl.equals("957 hours"));
+
     release.complete(null);
     there.awaitFetches();
-    second.run(days(50, 50));
-    assertThat(sumThere()).isEqualTo(55 + 50);
+    second.awaitUpkeep();
+    restartStorage();
+    check.run();
   }
 
-  private TextClient.Answer writeIntoARaisedTtl() {
-    second.run("ALTER TABLE t SET (ttl = '30 days')", RESTORE);
-    return second.stage.await(second.client.sql(DATABASE, days(50, 50)));
+  @Test
+  void aViewKeepsCountingTheRowsOfAnEarlierTtl() {
+    attach();
+    second.run(
+        "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('hour', time) AS hour, k, sum(n) AS n FROM t GROUP BY 1, 2",
+        "ALTER TABLE t SET (ttl = '957 hours')",
+        RESTORE);
+    long sum = sumThere();
+    second.awaitUpkeep();
+    restartStorage();
+    assertThat(second.rows("SELECT sum(n)::bigint FROM v")).isEqualTo(List.of(List.of(ALL)));
+    assertThat(sumThere()).isEqualTo(sum).isLessThan(ALL);
   }
 
   private void attach() {

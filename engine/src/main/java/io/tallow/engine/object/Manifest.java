@@ -255,6 +255,45 @@ public final class Manifest {
         .corrected(nowNanos);
   }
 
+  /**
+   * Returns it without the rows before a time, which reads no object. Unlike a correction, that
+   * outdates no bucket: the rows have expired. No correction may be staged.
+   */
+  public Manifest maskingBefore(long time, long nowNanos) {
+    Set<ObjectName> reached =
+        Corrections.namesOf(objects.stream().filter(each -> each.extent().minTime() < time));
+    List<Corrections.Applied> masks = new ArrayList<>(corrections.masks());
+    masks.removeIf(each -> each.mask().cover().maxTime() < time);
+    var mask = new Mask(Cover.of(List.of(), minTime, time - 1), List.of());
+    masks.add(new Corrections.Applied(mask, reached, nowNanos));
+    return new Manifest(
+        runs,
+        digest,
+        minTimeOf(digest) < time ? 0 : digestedRuns,
+        formerMinutes,
+        sections,
+        new Corrections(masks, null),
+        rollups);
+  }
+
+  /** Returns a time before which no scan can find a row, whatever the TTL. */
+  public long minUnmaskedTime() {
+    return Math.min(
+        minTimeOf(digest),
+        objects.stream().mapToLong(this::minUnmaskedTime).min().orElse(Long.MAX_VALUE));
+  }
+
+  private long minUnmaskedTime(StoredObject object) {
+    long first = object.extent().minTime();
+    for (Corrections.Applied each : corrections.of(object)) {
+      Cover cover = each.mask().cover();
+      if (each.mask().hidesRows() && cover.includesStartOf(object.extent())) {
+        first = Math.max(first, Math.min(cover.maxTime(), Long.MAX_VALUE - 1) + 1);
+      }
+    }
+    return first;
+  }
+
   static TimeSet timesOf(List<StoredObject> objects) {
     return TimeSet.unionOf(
         objects.stream()

@@ -237,10 +237,12 @@ public final class Cover {
 
   /** Tells whether it is plain that it holds every row of an extent. */
   public boolean includes(Extent extent) {
-    return listed.isEmpty()
-        && filters.isEmpty()
-        && minTime <= extent.minTime()
-        && extent.maxTime() <= maxTime;
+    return includesStartOf(extent) && extent.maxTime() <= maxTime;
+  }
+
+  /** The same, for the rows up to its own {@link #maxTime}. */
+  public boolean includesStartOf(Extent extent) {
+    return listed.isEmpty() && filters.isEmpty() && minTime <= extent.minTime();
   }
 
   public void writeTo(ByteSink sink) {

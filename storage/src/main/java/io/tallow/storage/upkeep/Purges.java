@@ -45,12 +45,12 @@ public record Purges(Regions regions, Housekeeper housekeeper) {
     if (!madeProgress) {
       return completedFuture(Outcome.BUSY);
     }
-    if (region.store().oldestStoredTime() >= region.schema().expiredBefore()) {
+    if (region.store().oldestUnmaskedTime() >= region.schema().expiredBefore()) {
       region.store().forgetSummaries();
       return completedFuture(Outcome.DONE);
     }
     // What is left is owed to a backup.
-    if (region.store().oldestStoredTime()
+    if (region.store().oldestUnmaskedTime()
         >= housekeeper.rewriterOf(region).keptSchema().expiredBefore()) {
       return completedFuture(Outcome.BUSY);
     }

@@ -65,11 +65,7 @@ final class RestlessHostsTest {
     List<Region> its = stage.state().regions().ownedBy(stage.state().node("storage-6").lease());
     long lease = its.getFirst().lease();
     stage.cluster.machines().forEach(Machine::kill);
-    stage.cluster.dropStorageCalls((caller, request) ->
-        caller.equals(slow)
-            && (request instanceof DiskRequest.ReadRecords
-                || request instanceof DiskRequest.ReadRecordsTogether
-                || request instanceof DiskRequest.GetObject));
+    stage.cluster.dropStorageCalls((caller, request) -> caller.equals(slow) && readsStoredRows(request));
 
     Machine awaited = stage.world.machine("storage-8");
     stage.cluster.machines().stream()
@@ -88,6 +84,47 @@ final class RestlessHostsTest {
         .isNotEmpty()
         .allMatch(move -> move.subject().endsWith("does not open"));
     stage.settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void regionsThatDoNotOpenAvoidHostsWhereAnotherNodeStillReplays(long seed) {
+    Stage stage =
+        new Stage(seed, null, cluster -> {
+          cores.putAll(cluster.deployOnSingleCores(HOSTS));
+          for (int host = 1; host <= HOSTS; host++) {
+            cluster.addNode("sibling-" + host, Role.STORAGE, "host-" + host).runOn(cores.get("host-" + host));
+          }
+        });
+    stage.await(stage.change(Stage.createTable("wide", HOSTS * REGIONS_A_HOST)));
+    stage.slowLoad(Duration.ofMillis(400));
+    stage.world.runFor(Duration.ofSeconds(35));
+    List<Region> all = stage.regions("wide");
+    stage.cluster.machines().forEach(Machine::kill);
+    // The first node to replay on each of these hosts never finishes.
+    List<String> hosts = List.of("host-5", "host-6", "host-7", "host-8");
+    Map<String, Machine> stuck = new TreeMap<>();
+    stage.cluster.dropStorageCalls((caller, request) ->
+        readsStoredRows(request)
+            && hosts.contains(stage.cluster.hostOf(caller))
+            && stuck.computeIfAbsent(stage.cluster.hostOf(caller), _ -> caller).equals(caller));
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    stage.until(
+        "new owners", () -> all.stream().allMatch(old -> stage.now(old).lease() != old.lease()));
+    stage.world.runFor(Duration.ofSeconds(2));
+    String slow = stuck.keySet().iterator().next();
+    List<Region> its =
+        stage.state().regions().opening().stream()
+            .filter(region -> hostOf(stage, region).equals(slow))
+            .toList();
+
+    cores.get(slow).lose(STOLEN);
+    keepWorking(stage, stuck.get(slow), stage.world.nanoTime() + Duration.ofSeconds(9).toNanos());
+    stage.world.runFor(Duration.ofSeconds(9));
+
+    assertThat(its.stream().map(region -> hostOf(stage, stage.now(region))))
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(stuck.keySet());
   }
 
   @ParameterizedTest
@@ -138,6 +175,16 @@ final class RestlessHostsTest {
 
     assertThat(stage.results("failover")).isEmpty();
     stage.until("its failover", () -> !stage.results("failover").isEmpty());
+  }
+
+  private static String hostOf(Stage stage, Region region) {
+    return stage.cluster.hostOf(stage.world.machine(stage.ownerName(region)));
+  }
+
+  private static boolean readsStoredRows(Object request) {
+    return request instanceof DiskRequest.ReadRecords
+        || request instanceof DiskRequest.ReadRecordsTogether
+        || request instanceof DiskRequest.GetObject;
   }
 
   private Stage onSmallHosts() {

@@ -80,7 +80,8 @@ public final class FleetReport {
       }
     }
     double apart = BlindTime.apartFrom(faults, rounds);
-    if (apart > PROMISED_SECONDS) {
+    // A generator that only probes for faults from outside does not know when they were.
+    if (!faults.isEmpty() && apart > PROMISED_SECONDS) {
       broken.add("a probe apart from the faults took " + format(apart) + " s");
     }
     return broken;

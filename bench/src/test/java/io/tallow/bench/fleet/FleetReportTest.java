@@ -118,6 +118,12 @@ class FleetReportTest {
   }
 
   @Test
+  void aGeneratorThatKnowsOfNoFaultLeavesItsProbesToTheMergedReport() {
+    var result = resultOf(new Measurements(100), List.of(new Round("a", 0, 50 * SECOND, false)));
+    assertThat(new FleetReport(List.of(result), List.of()).passed()).isTrue();
+  }
+
+  @Test
   void aResumedCollectorGoesOnFromWhatItHadAcknowledged() {
     var options = new FleetOptions();
     options.scale = 0.002;

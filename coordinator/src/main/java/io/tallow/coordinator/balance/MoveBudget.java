@@ -80,6 +80,7 @@ public final class MoveBudget {
   private final Map<Long, Long> overloadedAt = new HashMap<>();
 
   private final Set<Long> opening = new HashSet<>();
+  private final Set<String> replayingHosts = new HashSet<>();
   private Places places = new Places(0);
   private long renewedAt;
   private boolean mostAreDone;
@@ -117,14 +118,16 @@ public final class MoveBudget {
     byRegion.entrySet().removeIf(each -> !follow(each.getKey(), each.getValue()));
     renewedAt = now;
     opening.clear();
-    boolean takesOver = false;
+    replayingHosts.clear();
     for (Region region : state.regions().opening()) {
       if (!isMoving(region.id())) {
         opening.add(region.lease());
-        takesOver |= region.isReplaying();
+        if (region.isReplaying()) {
+          replayingHosts.add(hostOf(region.lease()));
+        }
       }
     }
-    if (takesOver && fitness.isRecovering(LONGEST_TAKEOVER)) {
+    if (!replayingHosts.isEmpty() && fitness.isRecovering(LONGEST_TAKEOVER)) {
       quietUntil = now + AFTER_A_FAILOVER.toNanos();
     }
     long live = state.leases().all().stream().filter(Lease::isLive).count();
@@ -183,6 +186,15 @@ public final class MoveBudget {
   /** Whether three quarters of the storage nodes have a lease, and no region left to open. */
   boolean areMostDone() {
     return mostAreDone;
+  }
+
+  /** Whether a node on this lease's host is still replaying logs, which takes all of a small host. */
+  boolean isHostReplaying(long lease) {
+    return replayingHosts.contains(hostOf(lease));
+  }
+
+  private String hostOf(long lease) {
+    return state.leases().get(lease).node().host();
   }
 
   private int freeUnlessQuiet(Cure kind) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,12 +168,20 @@ public final class Relief {
         && (isMute || (context.stalledOpenings().isStalled(region) && fitness.lacksCores(node)));
   }
 
-  /** No client is served meanwhile, so any free place in the cell beats waiting for the best. */
+  /**
+   * No client is served meanwhile, so any free place in the cell beats waiting for the best. Hosts
+   * that have finished their own openings come first.
+   */
   private @Nullable Long openerFor(Region region, Lease owner) {
     Long best = nextOwner(region);
-    if (best != null || cures.free(Cure.RESCUE) == 0) {
+    if ((best != null && !cures.isHostReplaying(best)) || cures.free(Cure.RESCUE) == 0) {
       return best;
     }
+    Long rested = freeInCell(region, owner, lease -> !cures.isHostReplaying(lease.id()));
+    return rested != null ? rested : best != null ? best : freeInCell(region, owner, _ -> true);
+  }
+
+  private @Nullable Long freeInCell(Region region, Lease owner, Predicate<Lease> wanted) {
     int cell = state.cellOf(owner.node().name());
     Map<Long, Long> other =
         context
@@ -182,7 +191,8 @@ public final class Relief {
                 lease ->
                     lease.id() != owner.id()
                         && state.cellOf(lease.node().name()) == cell
-                        && cures.admits(Cure.RESCUE, lease.id()));
+                        && cures.admits(Cure.RESCUE, lease.id())
+                        && wanted.test(lease));
     return other == null ? null : other.get(region.id());
   }
 

@@ -268,6 +268,7 @@ These are roughly in order of time. For the present design, start with [the cost
 
 ## Testing and measuring
 
+- [At the limits: the archive under load, past the highest load, and small heaps](at-the-limits.md)
 - [How the promises are checked from outside](checking-from-outside.md)
 - [Checking every answer at the reference load](checking-every-answer.md)
 - [Measuring blind time without adding to it](measuring-blind-time.md)

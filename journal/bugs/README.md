@@ -642,6 +642,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 ## Health and failover
 
 - [A stuck region kept gateways closed](a-stuck-region-kept-gateways-closed.md) (`LostRegionTest`, `GatewayStartTest`)
+- [A rescue went to a host that was still opening its own regions](a-rescue-went-to-a-host-that-was-still-opening.md) (`RestlessHostsTest`)
 - [A dead disk stood for its host](a-dead-disk-stood-for-its-host.md) (`PactWitnessesTest`)
 - [A fatal flush killed four nodes](a-fatal-flush-killed-four-nodes.md) (`FatalWorkTest`)
 - [A full link failed sound nodes over](a-full-link-failed-sound-nodes-over.md) (`HealthTest`)

@@ -65,7 +65,8 @@ final class RestlessHostsTest {
     List<Region> its = stage.state().regions().ownedBy(stage.state().node("storage-6").lease());
     long lease = its.getFirst().lease();
     stage.cluster.machines().forEach(Machine::kill);
-    stage.cluster.dropStorageCalls((caller, request) -> caller.equals(slow) && readsStoredRows(request));
+    stage.cluster.dropStorageCalls(
+        (caller, request) -> caller.equals(slow) && readsStoredRows(request));
 
     Machine awaited = stage.world.machine("storage-8");
     stage.cluster.machines().stream()
@@ -90,12 +91,17 @@ final class RestlessHostsTest {
   @ValueSource(longs = {1, 2, 3, 4})
   void regionsThatDoNotOpenAvoidHostsWhereAnotherNodeStillReplays(long seed) {
     Stage stage =
-        new Stage(seed, null, cluster -> {
-          cores.putAll(cluster.deployOnSingleCores(HOSTS));
-          for (int host = 1; host <= HOSTS; host++) {
-            cluster.addNode("sibling-" + host, Role.STORAGE, "host-" + host).runOn(cores.get("host-" + host));
-          }
-        });
+        new Stage(
+            seed,
+            null,
+            cluster -> {
+              cores.putAll(cluster.deployOnSingleCores(HOSTS));
+              for (int host = 1; host <= HOSTS; host++) {
+                cluster
+                    .addNode("sibling-" + host, Role.STORAGE, "host-" + host)
+                    .runOn(cores.get("host-" + host));
+              }
+            });
     stage.await(stage.change(Stage.createTable("wide", HOSTS * REGIONS_A_HOST)));
     stage.slowLoad(Duration.ofMillis(400));
     stage.world.runFor(Duration.ofSeconds(35));

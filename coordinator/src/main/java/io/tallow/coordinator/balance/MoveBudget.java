@@ -188,7 +188,9 @@ public final class MoveBudget {
     return mostAreDone;
   }
 
-  /** Whether a node on this lease's host is still replaying logs, which takes all of a small host. */
+  /**
+   * Whether a node on this lease's host is still replaying logs, which takes all of a small host.
+   */
   boolean isHostReplaying(long lease) {
     return replayingHosts.contains(hostOf(lease));
   }

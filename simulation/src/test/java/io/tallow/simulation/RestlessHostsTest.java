@@ -10,6 +10,7 @@ import io.tallow.wire.simulated.Cores;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,7 +89,7 @@ final class RestlessHostsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void regionsThatDoNotOpenAvoidHostsWhereAnotherNodeStillReplays(long seed) {
     Stage stage =
         new Stage(
@@ -108,7 +109,7 @@ final class RestlessHostsTest {
     List<Region> all = stage.regions("wide");
     stage.cluster.machines().forEach(Machine::kill);
     // The first node to replay on each of these hosts never finishes.
-    List<String> hosts = List.of("host-5", "host-6", "host-7", "host-8");
+    List<String> hosts = new ArrayList<>(List.of("host-5", "host-6", "host-7", "host-8"));
     Map<String, Machine> stuck = new TreeMap<>();
     stage.cluster.dropStorageCalls((caller, request) ->
         readsStoredRows(request)
@@ -118,7 +119,12 @@ final class RestlessHostsTest {
     stage.until(
         "new owners", () -> all.stream().allMatch(old -> stage.now(old).lease() != old.lease()));
     stage.world.runFor(Duration.ofSeconds(2));
-    String slow = stuck.keySet().iterator().next();
+    hosts.retainAll(
+        stage.state().regions().opening().stream()
+            .filter(Region::isReplaying)
+            .map(region -> hostOf(stage, region))
+            .toList());
+    String slow = hosts.getFirst();
     List<Region> its =
         stage.state().regions().opening().stream()
             .filter(region -> hostOf(stage, region).equals(slow))
@@ -130,7 +136,7 @@ final class RestlessHostsTest {
 
     assertThat(its.stream().map(region -> hostOf(stage, stage.now(region))))
         .isNotEmpty()
-        .doesNotContainAnyElementsOf(stuck.keySet());
+        .doesNotContainAnyElementsOf(hosts);
   }
 
   @ParameterizedTest

@@ -10,4 +10,4 @@
 
 We did not move a region a second time sooner. Each owner gets twice the last one's time, so that an opening which is merely slow ends.
 
-**Test.** `RestlessHostsTest.regionsThatDoNotOpenAvoidHostsWhereAnotherNodeStillReplays`, of whose four seeds one failed before. The gain on real hosts is not measured.
+**Test.** `RestlessHostsTest.regionsThatDoNotOpenAvoidHostsWhereAnotherNodeStillReplays`, of whose eight seeds five failed before. The gain on real hosts is not measured.

@@ -604,6 +604,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Coordinators and elections
 
+- [An arbiter beside a late coordinator got a vote](an-arbiter-beside-a-late-coordinator-got-a-vote.md) (`RackRisksTest`)
 - [A coordinator could not start on a full disk](a-coordinator-could-not-start-on-a-full-disk.md) (`FullDiskStartTest`)
 - [A deposed leader sent a snapshot in its successor's term](a-deposed-leader-sent-a-snapshot.md) (`ElectionTest`)
 - [An election on a full disk emptied the Raft term](a-full-disk-emptied-the-raft-term.md) (`TermFileTest`)
@@ -682,6 +683,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Memory and overload
 
+- [A tenant shed its debt between requests](a-tenant-shed-its-debt-between-requests.md) (`FairQueueTest`)
 - [A cursor that got half the memory](a-cursor-that-got-half-the-memory.md) (`MemoryBudgetTest`)
 - [A flush kept a window of every field](a-flush-kept-every-fields-window.md) (`MixedShapesTest`)
 - [A batch that ended with Flush stayed charged](a-flushed-batch-stayed-charged.md) (`PostgresServerTest`)

@@ -13,13 +13,15 @@ import java.util.Optional;
 public final class ArbiterSite {
   private ArbiterSite() {}
 
+  /** A vote is given for good, so this is false until every coordinator has said where it is. */
   public static boolean isWellPlaced(FailureDomains domains) {
-    return arbiter(domains).filter(node -> isApart(domains, node)).isPresent();
+    return areCoordinatorsKnown(domains)
+        && arbiter(domains).filter(node -> isApart(domains, node)).isPresent();
   }
 
   /** What an operator should do about the arbiter, if anything. */
   public static Optional<String> advice(FailureDomains domains, boolean votes) {
-    if (domains.state().nodes(Role.COORDINATOR).size() < 3 || isWellPlaced(domains)) {
+    if (!areCoordinatorsKnown(domains) || isWellPlaced(domains)) {
       return Optional.empty();
     }
     Optional<String> host =
@@ -37,6 +39,10 @@ public final class ArbiterSite {
     return host.map(
         "there is no arbiter, so a blackout waits for all three coordinators; start one on %s"
             ::formatted);
+  }
+
+  private static boolean areCoordinatorsKnown(FailureDomains domains) {
+    return domains.state().nodes(Role.COORDINATOR).size() >= 3;
   }
 
   private static Optional<NodeIdentity> arbiter(FailureDomains domains) {

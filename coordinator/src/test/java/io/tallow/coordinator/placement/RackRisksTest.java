@@ -44,6 +44,16 @@ class RackRisksTest {
         .startsWith("the arbiter could fail together with a coordinator");
   }
 
+  @Test
+  void anArbiterIsNotWellPlacedUntilEveryCoordinatorsHostIsKnown() {
+    join("arbiter-1", Role.ARBITER, 4, null);
+    for (int host = 1; host <= 3; host++) {
+      assertThat(ArbiterSite.isWellPlaced(new FailureDomains(state, 3))).isFalse();
+      join("coordinator-" + host, Role.COORDINATOR, host, null);
+    }
+    assertThat(ArbiterSite.isWellPlaced(new FailureDomains(state, 3))).isTrue();
+  }
+
   private void join(String name, Role role, int host, String rack) {
     var node = new NodeIdentity(name, role, "host-" + host, new Address(name, 1), 1, rack);
     state.apply(new Change.NodeJoined(node), new Observer(_ -> {}, _ -> {}));

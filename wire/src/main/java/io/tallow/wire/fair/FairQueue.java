@@ -1,5 +1,7 @@
 package io.tallow.wire.fair;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -109,6 +111,10 @@ final class FairQueue {
 
   private final Runnable dispatch;
   private final Map<String, Tenant> tenants = new HashMap<>();
+
+  /** What tenants without a turn have used, until the others catch up or nobody has a turn. */
+  private final Map<String, Long> debts = new HashMap<>();
+
   private final Set<Tenant> contenders = new LinkedHashSet<>();
   private final Queue<Turn> unwinding = new ArrayDeque<>();
   private long free;
@@ -156,11 +162,13 @@ final class FairQueue {
   /** Tenants go in the order of this number. */
   synchronized long usedBy(String name) {
     Tenant tenant = tenants.get(name);
-    return tenant == null ? floor : tenant.used;
+    return tenant == null ? debts.getOrDefault(name, floor) : tenant.used;
   }
 
   private Tenant count(Job job) {
-    Tenant tenant = tenants.computeIfAbsent(job.tenant(), _ -> new Tenant(floor));
+    Tenant tenant =
+        tenants.computeIfAbsent(
+            job.tenant(), name -> new Tenant(requireNonNullElse(debts.remove(name), floor)));
     if (tenant.expected == 0) {
       tenant.used = Math.max(tenant.used, floor);
     }
@@ -173,6 +181,11 @@ final class FairQueue {
     unended--;
     if (--tenant.turns == 0) {
       tenants.remove(job.tenant());
+      if (tenants.isEmpty()) {
+        debts.clear();
+      } else if (tenant.used > floor) {
+        debts.put(job.tenant(), tenant.used);
+      }
     }
   }
 
@@ -224,7 +237,10 @@ final class FairQueue {
     turn.rank.waiting.remove(turn);
     free -= turn.amount;
     tenant.held += turn.amount;
-    floor = Math.max(floor, tenant.used);
+    if (tenant.used > floor) {
+      floor = tenant.used;
+      debts.values().removeIf(used -> used <= floor);
+    }
     tenant.floor = Math.max(tenant.floor, turn.rank.used);
     if (tenant.nextRank() == null) {
       contenders.remove(tenant);

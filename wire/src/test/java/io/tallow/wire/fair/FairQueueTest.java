@@ -34,6 +34,24 @@ class FairQueueTest {
   }
 
   @Test
+  void tenantsThatAskOneAtATimeKeepTheirDebtBetweenRequests() {
+    Job cheap = job("cheap");
+    keepBusy(cheap, MILLI);
+    for (int i = 0; i < 9; i++) {
+      askInTurn("dear " + i, 10 * MILLI);
+    }
+    long total = serve(2000);
+    assertThat((double) cheap.usedNanos() / total).isBetween(0.1, 0.2);
+  }
+
+  @Test
+  void aDebtIsForgottenOnceNobodyWaits() {
+    queue.add(job("dear"), turn -> turn.end(1000 * MILLI));
+    serve(1);
+    assertThat(queue.usedBy("dear")).isEqualTo(queue.usedBy("new"));
+  }
+
+  @Test
   void manyRequestsEarnATenantNoMore() {
     for (int i = 0; i < 100; i++) {
       keepBusy(job("many"), MILLI);
@@ -189,6 +207,17 @@ class FairQueueTest {
           served += cost;
           keepBusy(job, cost);
           turn.end(cost);
+        });
+  }
+
+  /** The tenant's next request comes only after its last has ended. */
+  private void askInTurn(String tenant, long cost) {
+    queue.add(
+        job(tenant),
+        turn -> {
+          served += cost;
+          turn.end(cost);
+          askInTurn(tenant, cost);
         });
   }
 

@@ -42,6 +42,11 @@ public final class Planning {
   private final Window window;
   private final SequencedSet<Integer> spreadShapes = new LinkedHashSet<>();
 
+  /** Oldest first, so that one timer serves them all. */
+  private final SequencedSet<Ticket> watched = new LinkedHashSet<>();
+
+  private boolean isTimerSet;
+
   Planning(Loop loop, SharedLoop turns) {
     this.turns = turns;
     this.loop = loop;
@@ -84,10 +89,27 @@ public final class Planning {
     });
   }
 
+  private void setTimer() {
+    if (!isTimerSet && !watched.isEmpty()) {
+      isTimerSet = true;
+      long left = Math.max(0, watched.getFirst().dueAt - loop.nanoTime());
+      loop.schedule(Duration.ofNanos(left), this::endOverstays);
+    }
+  }
+
+  private void endOverstays() {
+    while (!watched.isEmpty() && watched.getFirst().dueAt - loop.nanoTime() <= 0) {
+      watched.removeFirst().overstay();
+    }
+    isTimerSet = false;
+    setTimer();
+  }
+
   /** A statement that waits in the loop's own queue. */
   public final class Ticket {
     private final Job job;
     private final Window.Place place;
+    private final long dueAt = loop.nanoTime() + LONGEST_STAY.toNanos();
     private @Nullable Runnable arrived;
     private Loop.@Nullable Timer timer;
 
@@ -97,7 +119,8 @@ public final class Planning {
       this.arrived = arrived;
       // A calm gateway sets no timer.
       if (arrived != null || turns.isInDemand()) {
-        timer = loop.schedule(LONGEST_STAY, this::overstay);
+        watched.add(this);
+        setTimer();
       }
     }
 
@@ -111,6 +134,7 @@ public final class Planning {
 
     /** The statement has its turn, or has ended. Calling it again does nothing. */
     public void end() {
+      watched.remove(this);
       if (timer != null) {
         timer.cancel();
         timer = null;

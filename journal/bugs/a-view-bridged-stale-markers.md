@@ -17,7 +17,7 @@
 
 **What cannot be known.** An older view of `avg(nullif(value, 7))` stores the same row for a bucket with one 7 and for a bucket with one marker. A time-weighted aggregate fails if it meets such a bucket. So it does in any view of [a `CASE` whose markers depend on earlier samples](another-series-marker-ended-a-case.md), since a bucket is computed from its own rows alone.
 
-**A difference that stays.** A bucket with one sample and a marker has no `stddev`. The plain query ends the series there, and the view takes the bucket for a missing value. Both hold any other aggregate of such a bucket.
+**A difference that was left.** A bucket with one sample and a marker has no `stddev`. That was [fixed later](a-views-stddev-bridged-a-marker.md).
 
 **Another bug.** A time-weighted aggregate of a view's `integer` column failed with an internal error. The planner's copy of the rollup had renamed that column as a `bigint`.
 

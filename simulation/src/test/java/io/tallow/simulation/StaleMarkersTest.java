@@ -86,6 +86,22 @@ final class StaleMarkersTest extends SqlStage {
     assertThat(rows(spelled("HELD FROM buckets WHERE RANGE"))).hasToString("[[130]]");
   }
 
+  @Test
+  void aFilterOnTheValueIsAnsweredFromAView() {
+    String down = "count(*) FILTER (WHERE value = 0)";
+    addView(down);
+    run(
+        "INSERT INTO state SELECT to_timestamp(100 + n / 100.0), 'fault', n % 2"
+            + " FROM generate_series(0, 1999) n");
+    awaitUpkeep();
+    // The second and third use a template.
+    for (int end = 200; end < 215; end += 5) {
+      String query = "SELECT %s FROM state WHERE time < to_timestamp(%d)".formatted(down, end);
+      assertThat(rows(query)).hasToString("[[1000]]");
+      assertThat(rows("EXPLAIN ANALYZE " + query).toString()).containsPattern("Rows read: \\d\\b");
+    }
+  }
+
   private void addView(String value) {
     run(
         "CREATE TABLE state (time TIMESTAMPTZ, name TEXT, value DOUBLE PRECISION, PRIMARY KEY (name, time))",

@@ -125,6 +125,61 @@ final class StoredMarkersTest extends SqlStage {
     softly.assertAll();
   }
 
+  /** One sample has no variance, so a marker in its bucket ends the series. A lone one does not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMarkerBesideOneSampleEndsItsVariance(boolean hasFlags) {
+    run(
+        """
+        INSERT INTO m SELECT to_timestamp(s), name, v FROM (VALUES (5, 'a', 4), (15, 'a', 3),
+          (16, 'a', NULL), (50, 'bb', 1), (51, 'bb', 5), (55, 'bb', 6), (65, 'bb', 3),
+          (66, 'bb', NULL), (80, 'a', 3), (81, 'a', 6), (85, 'a', 3), (86, 'bb', NULL)) r (s, name, v)
+        """);
+    List<String> values =
+        List.of(
+            "stddev(value)",
+            "var_samp(value * 2)",
+            "var_pop(value) + 0 * variance(value)",
+            "coalesce(stddev(value), var_pop(value))",
+            "stddev(value) FILTER (WHERE name = 'a')",
+            "stddev(value) FILTER (WHERE value > 0)",
+            "stddev(CASE WHEN name = 'a' THEN value ELSE -value END)",
+            "stddev(nullif(value, 7)) + 0 * count(value)");
+    List<String> groupings = List.of("GROUP BY 1, name", "GROUP BY 1");
+    if (hasFlags) {
+      upgrade();
+    }
+    for (int i = 0; i < 2 * values.size(); i++) {
+      run(
+          TABLE.formatted("m" + i),
+          "INSERT INTO m%d SELECT * FROM m".formatted(i),
+          "CREATE MATERIALIZED VIEW v%d AS %s"
+              .formatted(i, query("m" + i, values.get(i / 2), groupings.get(i % 2))));
+    }
+    String mayBeSample = "stddev(coalesce(value, 1))";
+    run("CREATE MATERIALIZED VIEW v AS " + query("m", mayBeSample, groupings.getFirst()));
+    if (!hasFlags) {
+      upgrade();
+    }
+    var softly = new SoftAssertions();
+    for (int i = 0; i < 2 * values.size(); i++) {
+      compare(softly, "v" + i, values.get(i / 2), groupings.get(i % 2));
+    }
+    if (hasFlags) {
+      compare(softly, "v", mayBeSample, groupings.getFirst());
+    } else {
+      softly
+          .assertThat(answerOf(QUERIES.getFirst().replace("SOURCE", "v")))
+          .contains("make the view again");
+    }
+    softly.assertAll();
+    assertThat(rows("SELECT count(kw) FROM v"))
+        .isEqualTo(
+            rows(
+                "SELECT count(kw) FROM (%s) q"
+                    .formatted(query("m", mayBeSample, "GROUP BY 1, name"))));
+  }
+
   private static List<String> all() {
     List<String> all = new ArrayList<>(CLEAR);
     all.addAll(UNCLEAR);

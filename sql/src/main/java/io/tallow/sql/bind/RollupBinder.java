@@ -6,7 +6,6 @@ import io.tallow.model.scan.RollupQuery;
 import io.tallow.sql.catalog.BoundView;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.Node;
-import io.tallow.sql.plan.RollupShape;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;

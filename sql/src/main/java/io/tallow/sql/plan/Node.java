@@ -60,7 +60,7 @@ public sealed interface Node {
     }
 
     /** The reverse of {@link #inSchema}. */
-    Column column(Column stored) {
+    public Column column(Column stored) {
       return new Column(firstId + stored.id(), stored.type());
     }
 

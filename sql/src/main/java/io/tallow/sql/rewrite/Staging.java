@@ -11,6 +11,7 @@ import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.Sizes;
+import io.tallow.sql.weighted.StaleMarkers;
 import io.tallow.sql.weighted.TimeWeightedPlanner;
 import io.tallow.sql.weighted.Weighings;
 import java.util.HashSet;
@@ -41,7 +42,7 @@ public final class Staging {
 
   /** Rewriting many joins takes long, so it is a step of the run, which can move to a worker. */
   public Plan start(Projection bound) {
-    Projection query = Nodes.any(bound.input(), Weighings::isNeededAt) ? weighed(bound) : bound;
+    Projection query = weighed(bound);
     return Rewriter.isSimple(query.input())
         ? plan(query)
         : new Plan.Concatenate(query.types(), List.of(() -> plan(query)));
@@ -65,8 +66,23 @@ public final class Staging {
   }
 
   private Projection weighed(Projection query) {
+    if (!Nodes.any(query.input(), Weighings::isNeededAt)) {
+      return unlabelled(query);
+    }
     Projection apart = apart(query, ids);
-    return apart.over(Weighings.resolve(apart.input(), ids));
+    return unlabelled(apart.over(Weighings.resolve(apart.input(), ids)));
+  }
+
+  /** Only weighing reads the labels, and an aggregate that keeps one matches no stored one. */
+  private Projection unlabelled(Projection query) {
+    boolean readsMarkers =
+        Nodes.any(
+            query.input(),
+            step -> step instanceof Node.Table table && !ids.markersOf(table).isEmpty());
+    return readsMarkers
+        ? query.map(
+            rows -> Nodes.mapExpressions(rows, StaleMarkers::unlabelled), StaleMarkers::unlabelled)
+        : query;
   }
 
   private static Projection apart(Projection query, ColumnIds ids) {
@@ -75,12 +91,15 @@ public final class Staging {
 
   /** The query with each condition as near to its table as it can go, and no unused value. */
   public Projection filtered(Projection bound) {
-    return rewriter.filtered(
-        Nodes.any(bound.input(), Weighings::isNeededAt) ? weighed(bound) : bound);
+    return rewriter.filtered(weighed(bound));
   }
 
   /** The first half of planning a query that needs no stages. */
-  public Projection rewrite(Projection query) {
+  public Projection rewrite(Projection bound) {
+    return rewritten(unlabelled(bound));
+  }
+
+  private Projection rewritten(Projection query) {
     return Rewriter.isSimple(query.input())
         ? query.over(Filters.pushDown(query.input()))
         : rewriter.rewrite(query);
@@ -93,7 +112,7 @@ public final class Staging {
 
   private Plan plan(Projection query) {
     if (Rewriter.isSimple(query.input())) {
-      return planRewritten(rewrite(query));
+      return planRewritten(rewritten(query));
     }
     Projection rewritten = rewriter.rewrite(query);
     Cut cut = new Cut(ids.slot(), rewritten.input());

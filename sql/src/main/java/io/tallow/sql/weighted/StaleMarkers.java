@@ -86,6 +86,9 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
       if (value instanceof Column column) {
         return requireNonNull(tests.get(column));
       }
+      if (hasOwnTest(value)) {
+        return value.children().getLast();
+      }
       if (value instanceof Call call && call.operation() == Operation.CASE) {
         Expression when = call.argument(0);
         if (call.arguments().size() == 3
@@ -182,11 +185,22 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
         : condition;
   }
 
-  /** A value without the labels of {@link #asFilter}, as a rollup stores it. */
+  /** Labels a value with the condition that it is a marker, where its operands do not say. */
+  static Expression withOwnTest(Expression value, Expression test) {
+    return Call.of(Operation.LABEL, value.type(), value, test);
+  }
+
+  /** A value without the labels of this class, as a scan computes it and a rollup stores it. */
   public static Expression unlabelled(Expression value) {
-    return isFilter(value)
-        ? value.children().getFirst()
+    return isFilter(value) || hasOwnTest(value)
+        ? unlabelled(value.children().getFirst())
         : value.mapChildren(StaleMarkers::unlabelled);
+  }
+
+  private static boolean hasOwnTest(Expression value) {
+    return value instanceof Call call
+        && call.operation() == Operation.LABEL
+        && call.argument(1) instanceof Call;
   }
 
   private static boolean isFilter(Expression condition) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +52,62 @@ public record StoredMarkers(Node.Table table, Column value, Predicate<Expression
     if (input.equals(value)) {
       return isNull;
     }
+    Expression flags = flagsOf(input, stored);
+    return both(isNull, flags != null ? flags : withoutFlag(input, keepsSamples(input), stored));
+  }
+
+  /**
+   * A sample variance is null for one sample too, while none of its parts is. So it gets a test of
+   * its own.
+   *
+   * @param count the rollup's count of the input
+   * @param inAnyBucket turns a condition on a bucket into one on the view's row
+   */
+  public Expression sampleVariance(
+      Expression variance,
+      Expression input,
+      Expression count,
+      Function<Aggregate, @Nullable Expression> stored,
+      UnaryOperator<Expression> inAnyBucket) {
+    Expression hasNull = Expressions.test(Operation.GREATER, rowsOf(stored), count);
+    Expression hasMarker = input.equals(value) ? hasNull : flagsOf(input, stored);
+    if (hasMarker == null) {
+      hasMarker =
+          both(
+              isNullAtMarker(input) ? hasNull : Constant.TRUE,
+              withoutFlag(input, both(hasNull, keepsSamples(input)), stored));
+    }
+    Expression test =
+        both(Expressions.test(Operation.LESS, count, Constant.of(ValueType.BIGINT, 2)), hasMarker);
+    return test.equals(Constant.FALSE)
+        ? variance
+        : StaleMarkers.withOwnTest(
+            variance, both(Expressions.test(Operation.IS_NULL, variance), inAnyBucket.apply(test)));
+  }
+
+  private @Nullable Expression flagsOf(
+      Expression input, Function<Aggregate, @Nullable Expression> stored) {
     Aggregate flag = flagOf(input);
-    Expression flags = flag == null ? null : stored.apply(flag);
-    return both(isNull, flags != null ? flags : withoutFlag(input, stored));
+    return flag == null ? null : stored.apply(flag);
+  }
+
+  private static Expression rowsOf(Function<Aggregate, @Nullable Expression> stored) {
+    return requireNonNull(stored.apply(new Aggregate(Aggregate.Function.COUNT, null, null)));
+  }
+
+  private boolean isNullAtMarker(Expression input) {
+    if (!(input instanceof Call call)) {
+      return input.equals(value) || (input instanceof Constant constant && !constant.hasValue());
+    }
+    List<Expression> operands = call.arguments();
+    return switch (call.operation()) {
+      case IS_NULL, AND, OR, COALESCE, GREATEST, LEAST -> false;
+      case CASE ->
+          IntStream.range(0, operands.size())
+              .filter(i -> i % 2 == 1 || i == operands.size() - 1)
+              .allMatch(i -> isNullAtMarker(operands.get(i)));
+      default -> operands.stream().anyMatch(this::isNullAtMarker);
+    };
   }
 
   /** For a stored aggregate that stands for two, which may count different markers. */
@@ -66,16 +121,15 @@ public record StoredMarkers(Node.Table table, Column value, Predicate<Expression
             one);
   }
 
+  /** Where {@code isSure} holds, the bucket has a marker, even if no count of samples says so. */
   private Expression withoutFlag(
-      Expression input, Function<Aggregate, @Nullable Expression> stored) {
+      Expression input, Expression isSure, Function<Aggregate, @Nullable Expression> stored) {
     Expression counts = countsMarker(input);
     Expression unknown = Refusal.UNCLEAR_BUCKET.asTest();
     Expression samples =
         stored.apply(new Aggregate(Aggregate.Function.COUNT, table.inSchema(value), null));
-    Expression rows =
-        requireNonNull(stored.apply(new Aggregate(Aggregate.Function.COUNT, null, null)));
     Expression hasMarker =
-        samples == null ? null : Expressions.test(Operation.GREATER, rows, samples);
+        samples == null ? null : Expressions.test(Operation.GREATER, rowsOf(stored), samples);
     if (counts == null || !isEven.test(counts)) {
       return hasMarker == null ? unknown : both(hasMarker, unknown);
     }
@@ -83,7 +137,7 @@ public record StoredMarkers(Node.Table table, Column value, Predicate<Expression
         counts,
         hasMarker != null
             ? hasMarker
-            : Expressions.test(Operation.CASE, keepsSamples(input), Constant.TRUE, unknown));
+            : Expressions.test(Operation.CASE, isSure, Constant.TRUE, unknown));
   }
 
   /** Whether a marker counts, by its tags and time. Null if those do not say. */

@@ -1,4 +1,4 @@
-package io.tallow.sql.plan;
+package io.tallow.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +17,11 @@ import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.RollupParts;
 import io.tallow.model.scan.RollupQuery;
 import io.tallow.sql.api.StaleSchemaException;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.weighted.StaleMarkers;
 import io.tallow.sql.weighted.StoredMarkers;
 import java.util.ArrayDeque;
@@ -37,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * The grouping at the bottom of a materialized view's query. It tells what the rollup must store,
  * and how to read the same groups from the stored buckets. Whatever lies above it runs at each use.
  */
-public final class RollupShape {
+final class RollupShape {
   private static final long SHORTEST_BUCKET = Timestamps.SECOND;
 
   private final Node whole;
@@ -47,7 +52,7 @@ public final class RollupShape {
   private final List<Expression> conditions = new ArrayList<>();
 
   /** Refuses a query that cannot be a rollup. */
-  public RollupShape(Node whole) {
+  RollupShape(Node whole) {
     this.whole = whole;
     Deque<Node> steps = new ArrayDeque<>(List.of(whole));
     while (Nodes.inputs(steps.getFirst()).size() == 1) {
@@ -114,12 +119,12 @@ public final class RollupShape {
     }
   }
 
-  public TableSchema table() {
+  TableSchema table() {
     return table.schema();
   }
 
   /** With {@code flagsMarkers}, the flags of {@link StoredMarkers} follow the query's own parts. */
-  public RollupQuery query(boolean flagsMarkers) {
+  RollupQuery query(boolean flagsMarkers) {
     List<Expression> periods =
         group.keys().values().stream()
             .map(this::inlined)
@@ -186,12 +191,12 @@ public final class RollupShape {
         "must group by one bucket of time of a second or more, such as date_bin('10 minutes', time) or date_trunc('month', time)");
   }
 
-  public static TallowException refusal(String rule) {
+  static TallowException refusal(String rule) {
     return new TallowException(ErrorCode.NOT_SUPPORTED, "a materialized view " + rule);
   }
 
   /** Returns the whole query, with its groups read from the rollup of this name. */
-  public Node reading(String name, ColumnIds ids) {
+  Node reading(String name, ColumnIds ids) {
     Rollup rollup = table.schema().rollup(name);
     if (rollup == null) {
       throw new StaleSchemaException();
@@ -205,6 +210,7 @@ public final class RollupShape {
     private final Node.Table buckets;
     private final Map<Aggregate, Column> columns = new HashMap<>();
     private final Map<Column, Expression> keys;
+    private final @Nullable StoredMarkers markers;
     private final Map<Reduction, Column> totals = new LinkedHashMap<>();
 
     Reading(Rollup rollup, ColumnIds ids) {
@@ -229,18 +235,17 @@ public final class RollupShape {
         columns.putIfAbsent(
             (i < parts.size() ? parts : query.aggregates()).get(i), table.column(stored));
       }
-      noteMarkers(query.bucket());
+      markers = markers(query.bucket());
+      if (markers != null) {
+        noteMarkers(markers);
+      }
       keys =
           Nodes.mapValues(
               group.keys(),
               key -> stored(key).equals(query.bucket()) ? table.time() : inlined(key));
     }
 
-    private void noteMarkers(Expression.Bucket bucket) {
-      StoredMarkers markers = markers(bucket);
-      if (markers == null) {
-        return;
-      }
+    private void noteMarkers(StoredMarkers markers) {
       Map<Column, Expression> tests = new LinkedHashMap<>();
       forEachNullablePart((part, input) -> {
         Column column = requireNonNull(columns.get(part));
@@ -263,13 +268,25 @@ public final class RollupShape {
                 partsOf(reduction).stream()
                     .<Expression>map(part -> requireNonNull(columns.get(part)))
                     .toList();
-            values.put(
-                column,
+            Expression value =
                 isOneToOne
                     ? ofOneBucket(aggregate, parts)
                     : ofTotals(
                         aggregate,
-                        RollupParts.totalsOf(aggregate, parts).stream().map(this::total).toList()));
+                        RollupParts.totalsOf(aggregate, parts).stream().map(this::total).toList());
+            if (markers != null && aggregate.function() == Aggregate.Function.VAR_SAMP) {
+              value =
+                  markers.sampleVariance(
+                      value,
+                      inlined(reduction.inputs().getFirst()),
+                      parts.get(1),
+                      columns::get,
+                      test ->
+                          isOneToOne
+                              ? test
+                              : total(new Aggregate(Aggregate.Function.MAX, test, null)));
+            }
+            values.put(column, value);
           });
       if (isOneToOne) {
         values.putAll(keys);

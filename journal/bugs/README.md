@@ -333,6 +333,8 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A FILTER kept the stale markers that it drops](a-filter-kept-stale-markers.md) (`ComputedMarkersTest`)
 - [Stale markers were lost in joins, windows and views](markers-lost-in-joins-windows-and-views.md) (`ComputedMarkersTest`)
 - [A materialized view bridged stale markers](a-view-bridged-stale-markers.md) (`StoredMarkersTest`)
+- [A view's stddev bridged a marker](a-views-stddev-bridged-a-marker.md) (`StoredMarkersTest`)
+- [A FILTER on the value used no view](a-filter-used-no-view.md) (`StaleMarkersTest`)
 - [IS TRUE was taken for a FILTER](is-true-was-taken-for-a-filter.md) (`ComputedMarkersTest`)
 - [Another series' marker ended a CASE](another-series-marker-ended-a-case.md) (`ComputedMarkersTest`)
 - [A date as the time of a time-weighted aggregate](a-date-as-the-weighed-time.md) (`TimeWeightedTest`)
@@ -672,6 +674,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [An alarm resolved as its row aged into a baseline](an-alarm-resolved-as-its-row-aged-into-a-baseline.md) (`HeldAlarmsTest`)
 - [A table of delays held an alarm](a-table-of-delays-held-an-alarm.md) (`HeldAlarmsTest`)
 - [A baseline moved during the hold](a-baseline-moved-during-the-hold.md) (`HeldAlarmsTest`)
+- [A time-weighted alarm with an early end was held](a-weighted-alarm-with-an-early-end-was-held.md) (`HeldAlarmsTest`)
 - [On full disks, a silent node was never failed over](full-disks-stopped-failovers-of-silent-nodes.md) (`StandingConditionsTest`)
 - [A late leader counted serving regions as unavailable](late-leader-counted-regions-as-unavailable.md) (`OutageReportTest`)
 - [A path that lost large packets stopped queries for good](path-without-large-packets-stopped-queries.md) (`StandingConditionsTest`, `NettyNetworkTest`)

@@ -146,6 +146,57 @@ class HeldAlarmsTest extends AlertStage {
     assertThat(manager.firing("hot")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "time_weighted_avg(oil, time) > 80",
+        "time_weighted_avg(oil, time, 'locf') > 80 AND count(*) > 0",
+        "duration_where(oil < 80, time) < INTERVAL '1 second'"
+      })
+  void coolRowsEndATimeWeightedAlarmThatEndsEarly(String test) {
+    coolRowsEndAnEarlyWindow("t", test);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the gateway's search for the next sample looks like a read of later rows",
+      withExceptions = AssertionError.class)
+  void coolRowsEndAnAlarmThatWeighsASubqueryAndEndsEarly() {
+    coolRowsEndAnEarlyWindow(
+        "(SELECT farm, time, avg(oil) AS oil FROM t GROUP BY 1, 2) s",
+        "time_weighted_avg(oil, time) > 80");
+  }
+
+  private void coolRowsEndAnEarlyWindow(String source, String test) {
+    run("INSERT INTO t SELECT 'a', now() - n * INTERVAL '1 s', 90 FROM generate_series(1, 30) n");
+    fire(
+        """
+        SELECT farm FROM %s WHERE time >= now() - INTERVAL '20 s' AND time < now() - INTERVAL '2 s'
+        GROUP BY 1 HAVING %s
+        """
+            .formatted(source, test));
+    for (int second = 0; second < 12; second++) {
+      oil("a", 10);
+      pass(1);
+    }
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  @Test
+  void aTimeWeightedBaselineKeepsItsEnd() {
+    run("INSERT INTO t VALUES ('a', now() - INTERVAL '30 s', 50)");
+    fire(
+        """
+        SELECT farm FROM (SELECT farm, last(oil, time) AS oil FROM t GROUP BY 1) p JOIN (
+          SELECT farm, time_weighted_avg(oil, time, 'locf') AS usual FROM t
+          WHERE time >= now() - INTERVAL '20 s' AND time < now() - INTERVAL '10 s' GROUP BY 1) b
+        USING (farm) WHERE oil > 20 + usual
+        """);
+    pass(60);
+    assertThat(resolved).isEmpty();
+    assertThat(manager.firing("hot")).hasSize(1);
+  }
+
   /** The hot row ages into the earlier window, and no new row comes. */
   @ParameterizedTest
   @ValueSource(

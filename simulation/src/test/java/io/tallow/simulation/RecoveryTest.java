@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
@@ -90,6 +91,7 @@ final class RecoveryTest {
   void afterABlackoutAHostThatStaysDownTakesNoSlowStartersRegionsWithIt() {
     stage = Stage.onSevenHosts(3);
     Machine slow = stage.world.machine("storage-6");
+    List<Long> before = regionsOf("storage-6");
     stage.stopLoad();
     stage.cluster.machines().forEach(Machine::kill);
     var log =
@@ -101,7 +103,8 @@ final class RecoveryTest {
         .forEach(stage.cluster::bootIfDown);
     stage.world.runFor(Duration.ofSeconds(6));
 
-    assertThat(stage.owners()).contains("storage-6").doesNotContain("storage-7");
+    assertThat(stage.owners()).doesNotContain("storage-7");
+    assertThat(regionsOf("storage-6")).isNotEmpty().isEqualTo(before);
     log.complete(null);
     stage.settle();
   }
@@ -249,6 +252,13 @@ final class RecoveryTest {
     stage.world.runFor(Duration.ofSeconds(13));
 
     assertThat(stage.owners()).isEqualTo(before);
+  }
+
+  private List<Long> regionsOf(String node) {
+    return stage.state().regions().all().stream()
+        .filter(region -> stage.ownerName(region).equals(node))
+        .map(Region::id)
+        .toList();
   }
 
   /** Without load the balancer counts only regions, and so has no cause to move one. */

@@ -1,11 +1,13 @@
 package io.tallow.simulation;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -36,27 +38,56 @@ final class PeakTest {
     assertThat(SimulationTest.failuresOf(LongStream.of(SLOWEST), PeakTest::outcomeOf)).isEmpty();
   }
 
+  /** Any change gives each seed a new run, so one of them may miss the minute by chance. */
+  @Test
+  void mostOfThoseRunsCalmDownWithinAMinute() {
+    assertThat(overAMinute(busiest(), PeakTest::outcomeOf)).hasSizeLessThanOrEqualTo(3);
+  }
+
   /**
-   * Any change gives each seed a new run. About one rolling restart in four misses the minute at
-   * 89%, so it takes many of those to fail for certain.
+   * About one rolling restart in four misses the minute at 89%, so it takes many of those to fail
+   * for certain. A run that breaks any other rule fails this test.
    */
   @Test
   @ExpectedToFail(
       value = "on cores that are over 80% busy, cold hosts need longer to catch up",
-      withExceptions = AssertionError.class)
+      withExceptions = OverAMinute.class)
   void calmsDownWithinAMinuteHoweverBusyItIs() {
-    LongStream seeds = LongStream.concat(LongStream.of(SLOWEST), LongStream.of(20208, 20019));
-    assertThat(seeds.parallel().filter(seed -> outcomeOf(seed).calmAfter() > 60).toArray())
-        .as("the seeds that need over a minute")
-        .isEmpty();
-    LongStream.iterate(0, seed -> seed + 1)
-        .filter(seed -> Peak.faultOf(seed) == Peak.Fault.ROLLING_RESTART)
-        .limit(30)
-        .forEach(
-            seed -> assertThat(new Peak(seed, 0.89).run().calmAfter()).isLessThanOrEqualTo(60));
+    Map<Long, Integer> slow = overAMinute(busiest(), PeakTest::outcomeOf);
+    var restarts =
+        LongStream.iterate(0, seed -> seed + 1)
+            .filter(seed -> Peak.faultOf(seed) == Peak.Fault.ROLLING_RESTART)
+            .limit(30)
+            .iterator();
+    while (slow.isEmpty() && restarts.hasNext()) {
+      slow = overAMinute(LongStream.of(restarts.nextLong()), seed -> new Peak(seed, 0.89).run());
+    }
+    if (!slow.isEmpty()) {
+      throw new OverAMinute(slow);
+    }
   }
 
-  /** Two tests judge each of these runs, so that an expected failure hides no other. */
+  private static final class OverAMinute extends AssertionError {
+    private static final long serialVersionUID = 1;
+
+    OverAMinute(Map<Long, Integer> secondsBySeed) {
+      super("seconds until calm, by seed: " + secondsBySeed);
+    }
+  }
+
+  private static LongStream busiest() {
+    return LongStream.concat(LongStream.of(SLOWEST), LongStream.of(20208, 20019));
+  }
+
+  /** Runs every seed, and gives the seconds until calm of those that need over a minute. */
+  private static Map<Long, Integer> overAMinute(LongStream seeds, LongFunction<Peak.Outcome> run) {
+    Map<Long, Integer> seconds =
+        seeds.parallel().boxed().collect(toMap(seed -> seed, seed -> run.apply(seed).calmAfter()));
+    seconds.values().removeIf(each -> each <= 60);
+    return seconds;
+  }
+
+  /** Several tests judge each of these runs. */
   private static Peak.Outcome outcomeOf(long seed) {
     Peak.Outcome known = OUTCOMES.get(seed);
     Peak.Outcome outcome = known != null ? known : new Peak(seed).run();

@@ -1,5 +1,9 @@
 package io.tallow.coordinator.leader;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
+
 import io.tallow.coordinator.balance.Cure;
 import io.tallow.coordinator.balance.MoveBudget;
 import io.tallow.coordinator.balance.RoundRobin;
@@ -9,17 +13,19 @@ import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Leases;
 import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Regions;
 import io.tallow.coordinator.state.TopologyMemo;
 import io.tallow.wire.RegionSpec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** Sees to it that every region has a standing heir, and that no node is heir to too many. */
@@ -31,7 +37,8 @@ final class HeirNamer {
    */
   private static final int ROUNDS_BETWEEN_REVIEWS = 40;
 
-  private static final int SLACK = 16;
+  private static final int ROUNDS_BETWEEN_RELIEFS = 8;
+  private static final int SLACK = 8;
   private static final int REVIEWED_A_ROUND = 2048;
   private static final double PLACES_FOR_AN_OWNER = 128;
 
@@ -55,6 +62,8 @@ final class HeirNamer {
    */
   private boolean reviewing;
 
+  private boolean relieving;
+
   HeirNamer(Workspace workspace, MoveBudget cures) {
     this.cures = cures;
     this.workspace = workspace;
@@ -74,6 +83,14 @@ final class HeirNamer {
   }
 
   private void round() {
+    rounds++;
+    nameWhereNeeded();
+    if (relieving || rounds % ROUNDS_BETWEEN_RELIEFS == 0) {
+      relieving = cures.free(Cure.HEIR) > 0 && relieveAnHeir();
+    }
+  }
+
+  private void nameWhereNeeded() {
     List<Long> unfit =
         Stream.concat(
                 ended.get().stream(),
@@ -82,19 +99,15 @@ final class HeirNamer {
             .sorted()
             .distinct()
             .toList();
-    boolean review = ++rounds % ROUNDS_BETWEEN_REVIEWS == 0 || reviewing || reviews.isMidway();
+    boolean review = rounds % ROUNDS_BETWEEN_REVIEWS == 0 || reviewing || reviews.isMidway();
     if (cures.free(Cure.HEIR) == 0 || (unfit.isEmpty() && !review)) {
       return;
     }
     reviewing = false;
-    var chooser =
-        new HeirChooser(
-            workspace.context().domains(),
-            lease -> cures.admits(Cure.HEIR, lease.id()),
-            workspace.term().random());
+    HeirChooser chooser = chooserAmong(lease -> cures.admits(Cure.HEIR, lease));
     if (chooser.hasChoice()) {
       Stream<Region> heirless = unfit.stream().flatMap(state.regions()::streamLeftTo);
-      name(chooser, review ? Stream.concat(heirless, misplaced(chooser)) : heirless);
+      name(chooser, review ? Stream.concat(heirless, misplaced(chooser)) : heirless, this::stays);
     }
   }
 
@@ -108,23 +121,16 @@ final class HeirNamer {
         && !workspace.fitness().shouldStandAside(state.leases().get(heir).node().name());
   }
 
-  /**
-   * Regions whose heir is in the wrong host, rack or cell, and then the excess of each heir that
-   * has too many, which may have nowhere to go.
-   */
+  /** Regions whose heir is in the wrong host, rack or cell. */
   private Stream<Region> misplaced(HeirChooser chooser) {
     Set<Long> known = fitting.get();
-    int most = mostRegions();
-    Predicate<Long> needsLook =
-        heir -> !known.contains(heir) || state.regions().countLeftTo(heir) > most;
     List<Long> heirs =
         reviews
             .next(
                 state.regions().heirs(),
-                heir -> needsLook.test(heir) ? state.regions().countLeftTo(heir) : 0)
+                heir -> known.contains(heir) ? 0 : state.regions().countLeftTo(heir))
             .stream()
-            .filter(needsLook)
-            .filter(this::stays)
+            .filter(heir -> !known.contains(heir) && stays(heir))
             .toList();
 
     Leases leases = state.leases();
@@ -139,17 +145,52 @@ final class HeirNamer {
         known.add(heir);
       }
     }
-    return Stream.concat(
-            wrong.stream(),
-            heirs.stream().flatMap(heir -> state.regions().leftTo(heir).stream().skip(most)))
-        .distinct();
+    return wrong.stream();
   }
 
-  private int mostRegions() {
-    return 2 * state.regions().countOwned() / Math.max(1, state.regions().countOwners()) + SLACK;
+  /**
+   * Passes one owner's regions from an heir that has too many to nodes below the average, and says
+   * whether it did. Such an heir lacks the memory to keep them all open, and is the last to serve
+   * after a failover. It stays at or above the average, so the regions never pass back and forth.
+   */
+  private boolean relieveAnHeir() {
+    Regions regions = state.regions();
+    int average = Math.ceilDiv(regions.countOwned(), Math.max(1, regions.countOwners()));
+    List<Long> laden =
+        regions.heirs().stream()
+            .filter(heir -> regions.countLeftTo(heir) > average + average / 4 + SLACK)
+            .filter(this::stays)
+            .toList();
+    if (laden.isEmpty()) {
+      return false;
+    }
+    long heir = laden.get(workspace.term().random().nextInt(laden.size()));
+    int before = regions.countLeftTo(heir);
+    List<Region> share =
+        regions
+            .streamLeftTo(heir)
+            .collect(groupingBy(Region::lease, TreeMap::new, toList()))
+            .values()
+            .stream()
+            .filter(
+                each -> each.size() <= before - average && each.stream().allMatch(this::isSettled))
+            .max(Comparator.comparingInt(List::size))
+            .orElse(List.of());
+    Set<Long> light =
+        state.leases().all().stream()
+            .map(Lease::id)
+            .filter(lease -> regions.countLeftTo(lease) < average && cures.admits(Cure.HEIR, lease))
+            .collect(toSet());
+    name(chooserAmong(light::contains), share.stream(), other -> other != heir && stays(other));
+    return regions.countLeftTo(heir) < before;
   }
 
-  private void name(HeirChooser chooser, Stream<Region> regions) {
+  private HeirChooser chooserAmong(LongPredicate able) {
+    return new HeirChooser(
+        workspace.context().domains(), lease -> able.test(lease.id()), workspace.term().random());
+  }
+
+  private void name(HeirChooser chooser, Stream<Region> regions, LongPredicate kept) {
     Map<Long, List<Region>> byOwner = new TreeMap<>();
     double[] places = {0};
     Map<Long, Double> placesByHeir = new HashMap<>();
@@ -160,7 +201,7 @@ final class HeirNamer {
         .forEach(
             region -> byOwner.computeIfAbsent(region.lease(), _ -> new ArrayList<>()).add(region));
     byOwner.forEach((owner, due) -> {
-      HeirChooser.Circle circle = chooser.circleOf(state.leases().get(owner), this::stays);
+      HeirChooser.Circle circle = chooser.circleOf(state.leases().get(owner), kept);
       for (Region region : due) {
         Long heir = circle.choose(region.group());
         if (heir != null && heir != region.heir()) {

@@ -66,7 +66,6 @@ final class PaperFleet implements Network {
   private static final int TABLES = 5;
   private static final int TENANT_RANKS = 30;
   private static final int HOSTS_OF_ALL_RANKS = 80;
-  private static final double BYTES_A_REGION_SECOND = 4000;
   private static final long NANOS_FOR_A_REGIONS_ORDERS = 100_000;
   private static final Duration LOG_PERIOD = Duration.ofSeconds(2);
   private static final DiskHealth SOUND = new DiskHealth(false, true, 0, 0, Long.MAX_VALUE);
@@ -96,6 +95,8 @@ final class PaperFleet implements Network {
   boolean openingsNeverEnd;
   boolean coresAreTight;
   long storedBytesARegion;
+  double bytesARegionSecond = 4000;
+  int pairsOfAHost = 1;
   int hostsThatReportLoad = Integer.MAX_VALUE;
   long probes;
   long columnsSent;
@@ -424,7 +425,7 @@ final class PaperFleet implements Network {
   private RegionRequest.Load load(Host host) {
     double seconds = Math.min(10, (world.nanoTime() - host.surveyedAt) / 1e9);
     host.surveyedAt = world.nanoTime();
-    double usual = BYTES_A_REGION_SECOND * seconds * world.random().nextDouble(0.6, 1.4);
+    double usual = bytesARegionSecond * seconds * world.random().nextDouble(0.6, 1.4);
     List<RegionRequest.RegionLoad> loads = new ArrayList<>();
     for (Region region : state().regions().ownedBy(host.lease)) {
       double size = Math.exp(0.7 * new SplittableRandom(region.group().hashCode()).nextGaussian());
@@ -497,7 +498,7 @@ final class PaperFleet implements Network {
     return new NodeIdentity(
         role + "-" + host.number,
         role,
-        "host-" + host.number,
+        "host-" + host.number / pairsOfAHost,
         new Address(role.name(), host.number + 1),
         host.bootId,
         host.rack);

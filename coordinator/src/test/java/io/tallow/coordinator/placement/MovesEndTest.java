@@ -1,0 +1,68 @@
+package io.tallow.coordinator.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Region;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Gathering a tenant unbalances nodes, and levelling them could spread it again. {@code
+ * -Dtallow.hosts=480} runs a larger cluster.
+ */
+final class MovesEndTest {
+  private static final int HOSTS = Integer.getInteger("tallow.hosts", 160);
+  private static final int HOSTS_OF_ALL_RANKS = 160;
+  private static final int REGIONS_OF_A_LARGEST_TABLE = 296;
+
+  /** A little longer than a region rests after its move. */
+  private static final int REST_SECONDS = 310;
+
+  private final PaperFleet fleet = new PaperFleet(1, HOSTS, _ -> null);
+
+  /** The largest tenants come first, and so spread over the empty cluster. */
+  @Test
+  void afterFaultsEvenIfTenantsAreOnTooManyNodesAndSomeNodesHaveTooMuchWork() {
+    fleet.bytesARegionSecond = 14_000;
+    for (int rank = 1; rank <= 30; rank++) {
+      for (int copy = 0; copy < HOSTS / HOSTS_OF_ALL_RANKS; copy++) {
+        for (int table = 0; table < 5; table++) {
+          int regions = Math.ceilDiv(REGIONS_OF_A_LARGEST_TABLE, rank);
+          fleet.addTable("tenant" + rank + "_" + copy, "table" + table, regions);
+        }
+      }
+    }
+    long atFirst = moves();
+    int excess = excessNodesOfTenants();
+    fleet.run(60);
+    assertThat(excessNodesOfTenants()).as("once gathering has begun").isLessThan(excess);
+
+    for (int victim : fleet.world.random().ints(0, HOSTS).distinct().limit(HOSTS / 10).toArray()) {
+      fleet.silence(victim);
+      fleet.world.schedule(Duration.ofSeconds(20), () -> fleet.restart(victim));
+      fleet.run(1);
+    }
+    long before;
+    int rests = 0;
+    do {
+      assertThat(++rests).as("stretches of five minutes until one without a move").isLessThan(8);
+      before = moves();
+      fleet.run(REST_SECONDS);
+    } while (moves() > before);
+
+    assertThat(moves() - atFirst)
+        .as("moves, of which a fifth of all regions are failovers and returns")
+        .isLessThan(fleet.state().regions().all().size() / 2);
+  }
+
+  private int excessNodesOfTenants() {
+    var spread = new TenantSpread(fleet.state().regions());
+    return fleet.state().catalog().databases().stream()
+        .mapToInt(tenant -> spread.excess(tenant.id()))
+        .sum();
+  }
+
+  private long moves() {
+    return fleet.state().regions().all().stream().mapToLong(Region::epoch).sum();
+  }
+}

@@ -12,8 +12,14 @@ import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How the leader treats nodes that are far behind with their work, as after a restart. */
 final class BusyNodesTest {
@@ -21,7 +27,6 @@ final class BusyNodesTest {
 
   private final Stage stage = new Stage(1, null, SimulatedCluster::deployOnAmpleCores);
   private final List<Machine> gateways = stage.cluster.machines(Role.GATEWAY);
-  private long takeoversInTheFailover;
 
   @Test
   void aStorageNodeWhoseEveryAnswerIsSecondsLateKeepsItsLease() {
@@ -89,17 +94,79 @@ final class BusyNodesTest {
     assertThat(unfitGateways()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {500, 650, 800, 1100, 1500, 2000})
+  void aGatewayThatStaysFarBehindRepliesBeforeItsClientsGiveUp(int millis) {
+    assertThat(statusesAtAGatewayBehindBy(millis)).isSubsetOf(200, 204, 503);
+  }
+
+  @Test
+  void aGatewayThatStaysALittleBehindRefusesNothing() {
+    assertThat(statusesAtAGatewayBehindBy(300)).containsOnly(200, 204);
+  }
+
+  @Test
+  void oneLongTaskMakesAGatewayRefuseNothing() {
+    Farm farm = Fleet.create(stage, "tenant", 2).getFirst();
+    stage.stopLoad();
+    Machine gateway = gateways.getLast();
+    Runnable longTask = () -> stage.world.spend(World.NATIVE_CODE, 1_500_000_000);
+    List<Integer> statuses = new ArrayList<>();
+
+    // The requests are read between these two tasks.
+    gateway.loop().execute(() -> stage.world.spend(World.NATIVE_CODE, 50_000_000));
+    writeAndAsk(new HttpClient(stage.cluster), farm, statuses);
+    stage.world.runFor(Duration.ofMillis(20));
+    gateway.loop().execute(longTask);
+
+    stage.until("both have ended", () -> statuses.size() == 2);
+    assertThat(statuses).containsOnly(200, 204);
+  }
+
+  /** Leaves out the first requests, from which the gateway learns that it stays behind. */
+  private List<Integer> statusesAtAGatewayBehindBy(int millis) {
+    Farm farm = Fleet.create(stage, "tenant", 2).getFirst();
+    stage.stopLoad();
+    keepBehind(gateways.getLast(), Duration.ofMillis(millis));
+    var client = new HttpClient(stage.cluster);
+    List<Integer> statuses = new ArrayList<>();
+    for (int pair = -10; pair < 20; pair++) {
+      writeAndAsk(client, farm, pair < 0 ? new ArrayList<>() : statuses);
+      stage.world.runFor(Duration.ofMillis(370));
+    }
+    stage.until("every request has ended", () -> statuses.size() == 40);
+    return statuses;
+  }
+
+  private void writeAndAsk(HttpClient client, Farm farm, List<Integer> statuses) {
+    Consumer<HttpPort.Reply> note = reply -> statuses.add(reply.status());
+    String line = farm.line(1, stage.world.wallNanos());
+    client.send(gateways.getLast(), "POST", "/write?db=tenant", line, note);
+    client.send(gateways.getLast(), "POST", "/sql?db=tenant", Farm.query(List.of(farm)), note);
+  }
+
   @Test
   void aNodeThatOpensRegionsSlowlyGetsItsOwnBackOneAtATime() {
     stage.cluster.rewriteStorageRequests(BusyNodesTest::withoutOrigins);
 
-    assertThat(mostOpeningAsASlowNodeReturns()).isEqualTo(1);
-    assertThat(stage.cluster.takeovers()).isEqualTo(takeoversInTheFailover);
+    Returns returns = returnsToASlowNode(stage);
+
+    assertThat(returns.mostAtOnce()).isEqualTo(1);
+    assertThat(returns.openedAfresh()).isEqualTo(returns.regions());
   }
 
+  /** One at a time is a means: what counts is how long a region serves nothing. */
   @Test
-  void aSlowNodeThatOpensItsRegionsBeforehandGetsSeveralAtOnce() {
-    assertThat(mostOpeningAsASlowNodeReturns()).isGreaterThan(1);
+  void aSlowNodeThatOpensItsRegionsBeforehandGetsSeveralAtOnceAndClosesNoneForLonger() {
+    var other = new Stage(1, null, SimulatedCluster::deployOnAmpleCores);
+    other.cluster.rewriteStorageRequests(BusyNodesTest::withoutOrigins);
+    Returns oneAtATime = returnsToASlowNode(other);
+
+    Returns returns = returnsToASlowNode(stage);
+
+    assertThat(returns.mostAtOnce()).isGreaterThan(1);
+    assertThat(returns.openedAfresh()).isZero();
+    assertThat(returns.longestOpening()).isLessThanOrEqualTo(oneAtATime.longestOpening());
   }
 
   /** The target of a move can then open its region only after the release. */
@@ -121,7 +188,9 @@ final class BusyNodesTest {
         briefing.rows());
   }
 
-  private int mostOpeningAsASlowNodeReturns() {
+  private record Returns(int regions, long openedAfresh, int mostAtOnce, Duration longestOpening) {}
+
+  private static Returns returnsToASlowNode(Stage stage) {
     stage.await(stage.change(Stage.createTable("many", 40)));
     stage.stopLoad();
     String name = stage.ownerName(stage.region());
@@ -129,19 +198,29 @@ final class BusyNodesTest {
     int before = stage.regionsOn(name);
     owner.kill();
     stage.world.runFor(Duration.ofSeconds(5));
-    takeoversInTheFailover = stage.cluster.takeovers();
+    long takeoversInTheFailover = stage.cluster.takeovers();
     stage.cluster.bootIfDown(owner);
     owner.cores().setSlowness(10);
 
     int[] mostAtOnce = {0};
+    long[] longestNanos = {0};
+    Map<Long, Long> openingSince = new HashMap<>();
     stage.until(
         "its regions are back",
         () -> {
-          mostAtOnce[0] = Math.max(mostAtOnce[0], stage.state().regions().opening().size());
+          long now = stage.world.nanoTime();
+          var opening = stage.state().regions().opening();
+          mostAtOnce[0] = Math.max(mostAtOnce[0], opening.size());
+          for (Region region : opening) {
+            long since = openingSince.computeIfAbsent(region.id(), _ -> now);
+            longestNanos[0] = Math.max(longestNanos[0], now - since);
+          }
           owner.coolDown();
-          return stage.regionsOn(name) == before;
+          return stage.regionsOn(name) == before && opening.isEmpty();
         });
-    return mostAtOnce[0];
+    long takeovers = stage.cluster.takeovers() - takeoversInTheFailover;
+    return new Returns(
+        before, before - takeovers, mostAtOnce[0], Duration.ofNanos(longestNanos[0]));
   }
 
   @Test

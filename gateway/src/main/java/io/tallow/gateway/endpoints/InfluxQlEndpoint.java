@@ -27,7 +27,6 @@ import io.tallow.sql.api.Backend.Access;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.run.Draining;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -65,8 +64,8 @@ public final class InfluxQlEndpoint {
 
   private CompletableFuture<Response> answer(HttpCall call, boolean posted) {
     Request request = Request.of(Forms.parametersOf(call), call.header("Accept"));
-    Backend backend = backends.of(call.principal());
-    backend.begin(request.database(), request.text(), Duration.ZERO);
+    Backend backend =
+        backends.begin(call.principal(), call.job(), request.database(), request.text());
     call.atEnd(backend::close);
     call.chargeReplyUntil(backend.interruption());
     var databases = new ClientsDatabases(call, backend, posted);

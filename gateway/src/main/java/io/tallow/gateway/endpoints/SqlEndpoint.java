@@ -22,7 +22,6 @@ import io.tallow.sql.api.Session;
 import io.tallow.sql.api.TimesAsked;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.StatementKind;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -76,8 +75,7 @@ public final class SqlEndpoint {
     SqlRequest request = SqlRequest.of(body);
     String statement = request.statement();
     String key = keys.of(call, body);
-    Backend backend = backends.of(call.principal());
-    backend.begin(call.database(), statement, Duration.ZERO);
+    Backend backend = backends.begin(call.principal(), call.job(), call.database(), statement);
     Session session = Session.ofOneRequest(backend, call.database());
     call.atEnd(() -> session.backend().close());
     call.chargeReplyUntil(backend.interruption());

@@ -39,6 +39,10 @@ public final class HttpCall {
     return endpoint;
   }
 
+  boolean isInfluxV2() {
+    return head.isInfluxV2();
+  }
+
   public Principal principal() {
     return principal;
   }

@@ -317,7 +317,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Direc
   }
 
   private boolean isInfluxV2() {
-    return requireNonNull(head).target().startsWith("/api/v2/");
+    return requireNonNull(head).isInfluxV2();
   }
 
   private void reply(Response response, State next) {

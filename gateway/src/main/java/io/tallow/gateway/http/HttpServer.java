@@ -64,6 +64,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final CompletableFuture<Done> drained = new CompletableFuture<>();
   private byte[] scratch = new byte[0];
   private long requests;
+  private long lastRoundNanos;
   private boolean sweeping;
   private BooleanSupplier fit = () -> true;
   private boolean stopping;
@@ -230,9 +231,11 @@ public final class HttpServer extends ChannelInitializer<Channel> {
       return completedFuture(response);
     }
     String seconds = Integer.toString(1 + loop.random().nextInt(LONGEST_RETRY_AFTER_SECONDS));
-    return loop.sleep(
-            EARLIEST_REFUSAL.minusNanos(Math.min(now() - arrival, EARLIEST_REFUSAL.toNanos())))
-        .thenApply(_ -> response.with(Response.RETRY_AFTER, seconds));
+    Response refusal = response.with(Response.RETRY_AFTER, seconds);
+    Duration early = EARLIEST_REFUSAL.minusNanos(now() - arrival);
+    return early.isPositive()
+        ? loop.sleep(early).thenApply(_ -> refusal)
+        : completedFuture(refusal);
   }
 
   long now() {
@@ -245,7 +248,13 @@ public final class HttpServer extends ChannelInitializer<Channel> {
    */
   void answer(HttpCall call, HttpConnection from) {
     if (call.endpoint().kind() != Endpoint.Kind.ADMIN) {
-      loop.execute(() -> runAfterAnyReset(call, from, from::answered));
+      long readAt = now();
+      long roundBefore = lastRoundNanos;
+      loop.execute(() -> {
+        lastRoundNanos = now() - readAt;
+        call.job().heldUp(timeLostToRounds(lastRoundNanos, roundBefore));
+        runAfterAnyReset(call, from, from::answered);
+      });
       return;
     }
     door.admitAdmin(call.job())
@@ -267,6 +276,16 @@ public final class HttpServer extends ChannelInitializer<Channel> {
             loop);
   }
 
+  /**
+   * On a starved host, one round of the loop through its sockets and tasks can take seconds. A
+   * request has just waited for one. Unless that was an exception, it has waited for another in its
+   * socket, unseen, and its refusal would be late by a third. See
+   * journal/bugs/a-starved-gateway-seldom-refused.md.
+   */
+  private static long timeLostToRounds(long round, long roundBefore) {
+    return round + 2 * Math.min(round, roundBefore);
+  }
+
   private static Door.Pass charged(Job job, Door.Pass pass) {
     try {
       job.memory().charge(BYTES_PER_ADMIN_REQUEST);
@@ -279,22 +298,13 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   private void runAfterAnyReset(
       HttpCall call, HttpConnection from, BiConsumer<Response, Throwable> then) {
-    Runnable task = () -> run(call).whenComplete(then);
+    var turn = new FirstTurn(loop, turns, call, then);
     Duration wait = call.endpoint().onlyReads() ? Duration.ZERO : from.probeIfHangUpMayHide();
     if (wait.isZero()) {
-      turns.execute(call.job(), task);
+      turn.await();
     } else {
       // The wait does not use up the request's patience, or a slow client could never write.
-      var _ = loop.schedule(wait, () -> turns.execute(call.job(), task));
-    }
-  }
-
-  private static CompletableFuture<Response> run(HttpCall call) {
-    try {
-      call.job().check();
-      return call.endpoint().handler().apply(call);
-    } catch (RuntimeException | Error failure) {
-      return failedFuture(failure);
+      var _ = loop.schedule(wait, turn::await);
     }
   }
 

@@ -178,6 +178,10 @@ final class RequestHead {
     return !lists("Connection", "close") && (!isOldVersion || lists("Connection", "keep-alive"));
   }
 
+  boolean isInfluxV2() {
+    return target().startsWith("/api/v2/");
+  }
+
   /** Whether the client sends its body only after an interim reply. */
   boolean expectsContinue() {
     return !isOldVersion && lists("Expect", "100-continue");

@@ -6,6 +6,8 @@ import io.tallow.gateway.security.Authenticator;
 import io.tallow.gateway.security.Principal;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.NewIds;
+import io.tallow.wire.fair.Job;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,14 @@ public final class Backends {
   /** Fails with UNAUTHENTICATED if a token is needed and this one is not valid. */
   public CompletableFuture<Backend> open(@Nullable String token) {
     return authenticator.authenticate(token).thenApply(this::of);
+  }
+
+  /** Begins the one statement of a request, whose waits so far come off its patience. */
+  public Backend begin(Principal principal, Job request, @Nullable String database, String text) {
+    var backend = new ClusterBackend(this, principal, ScanWatcher.NONE);
+    backend.begin(database, text, Duration.ZERO);
+    backend.statement().job().heldUp(request.heldUpNanos());
+    return backend;
   }
 
   public Backend of(Principal principal) {

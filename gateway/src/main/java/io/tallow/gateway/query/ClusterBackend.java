@@ -109,7 +109,7 @@ final class ClusterBackend implements Backend {
   }
 
   /** What a connection does between its statements must not stay stopped once it was shed. */
-  private RunningStatement statement() {
+  RunningStatement statement() {
     if (statement == null || (!lasting && statement.job().isStopped())) {
       if (statement != null) {
         statement.close();

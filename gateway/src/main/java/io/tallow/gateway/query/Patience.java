@@ -39,6 +39,12 @@ final class Patience {
     until = since + FULL_NANOS;
   }
 
+  /** Counts a wait that came before the restart. */
+  void spend(long nanos) {
+    since -= nanos;
+    until -= nanos;
+  }
+
   /** Gives back the time that went into work. */
   void renew() {
     long passed = loop.nanoTime() - since;

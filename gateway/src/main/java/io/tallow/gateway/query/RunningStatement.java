@@ -201,6 +201,7 @@ final class RunningStatement {
   <T> CompletableFuture<T> step(Supplier<CompletableFuture<T>> work) {
     stepStart = loop.nanoTime();
     noteProgress();
+    patience.spend(job.heldUpNanos());
     setTimer();
     return new Step<>(work).begin();
   }

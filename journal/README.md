@@ -86,6 +86,7 @@ An entry whose design has been replaced names its successor. The stories of sing
 - [Cures that add no load](cures-that-add-no-load.md)
 - [Resending across a split](resending-across-a-split.md)
 - [Heirs that fit, and killed hosts](heirs-that-fit.md)
+- [Do moves come to an end?](do-moves-come-to-an-end.md)
 - [Coordinators carry no rows](coordinators-carry-no-rows.md)
 - [Taking over: primers and open heirs](taking-over.md)
 - [The phases of a kill](the-phases-of-a-kill.md)

@@ -74,7 +74,24 @@ At the sixth kill, the worst of that run, new owners were chosen after 2.1 s. Re
 | Calm after the last | Over 60 | 25.3 | Over 60 | Over 60 | Over 60 | Cut off |
 
 **Every target is missed, since each is for the worst of three runs.** Two of the new code's three lost about a sixth of their processor time to the machine's host, and we cannot tell in which phases. In the first, 8 requests were unanswered after 120 s.
-Its one quiet run met the blackout's 28 s, and reached the hour that we had for all six before its restarts. So a gain in blackouts is likely, and agrees with the rig. **No gain in restarts is shown.** Nor are those alike: the new code's began once the cluster was calm again, under a second generator, and 0.6.0's followed the blackout at once. The comparison needs repeating.
+Its one quiet run met the blackout's 28 s, and reached the hour that we had for all six before its restarts. So a gain in blackouts is likely, and agrees with the rig. **No gain in restarts is shown.** Nor are those alike: the new code's began once the cluster was calm again, under a second generator, and 0.6.0's followed the blackout at once.
+
+## Restarts alone
+
+919439ad3, which is ae3389020 with the script, then took turns with 0.6.0 on the same kind of machine, with 58 to 85 minutes stored. Every run's restarts began from calm. No answer was wrong, no request was unanswered after 120 s, and no failover was false.
+
+| Run | Blind at each kill, s | Calm after the last | Tries that timed out | Core-seconds stolen |
+|---|---|---|---|---|
+| 1, 0.6.0 | 2.8, 2.9, 4.2, 4.6, 5.3, 5.7, 8.0, **9.0** | Over 60 | 11,037 | 1 |
+| 3, 0.6.0 | 2.2, 3.1, 2.5, 4.1, 3.9, 7.9, 7.3, **8.8** | 30 | 1,615 | 2 |
+| 5, 0.6.0 | 2.0, 2.7, 3.9, 6.5, 6.3, 9.4, 6.7, **10.7** | 26 | 3,215 | 2 |
+| 2, new | 1.6, 1.5, 3.0, 2.7, 3.5, **10.5**, 5.1, 7.3 | Over 60 | 4,242 | 3 |
+| 4, new | 1.5, 2.0, 3.6, 2.4, 3.2, **6.1**, 4.8, 4.8 | 38 | 605 | 2 |
+| 6, new | 1.6, 3.4, 4.7, 4.2, **72.5**, 58.1, 45.9, 38.1 | Over 60 | 66,219 | **970** |
+
+**On a quiet machine the new code is no worse.** The reports of runs 1, 2 and 6 said FAILED because calm did not come within 60 s, and run 6 also passed the promised 30 s.
+Run 6 collapsed at its fifth kill. In those 12 s the machine's host took 137 core-seconds, a third of all 32 cores, and 102 in the next. It had taken at most 33 during each earlier kill.
+But the host has disturbed only the new code's runs that much, so this does not show what 0.6.0 would have done.
 
 ## What stands in the way
 

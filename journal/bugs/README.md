@@ -646,6 +646,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 - [A stuck region kept gateways closed](a-stuck-region-kept-gateways-closed.md) (`LostRegionTest`, `GatewayStartTest`)
 - [A rescue went to a host that was still opening its own regions](a-rescue-went-to-a-host-that-was-still-opening.md) (`RestlessHostsTest`)
+- [Restarts left heirs with too many regions](restarts-left-heirs-with-too-many-regions.md) (`HeirsAfterRestartsTest`)
 - [A dead disk stood for its host](a-dead-disk-stood-for-its-host.md) (`PactWitnessesTest`)
 - [A fatal flush killed four nodes](a-fatal-flush-killed-four-nodes.md) (`FatalWorkTest`)
 - [A full link failed sound nodes over](a-full-link-failed-sound-nodes-over.md) (`HealthTest`)
@@ -687,6 +688,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 ## Memory and overload
 
 - [A tenant shed its debt between requests](a-tenant-shed-its-debt-between-requests.md) (`FairQueueTest`)
+- [A starved gateway seldom refused](a-starved-gateway-seldom-refused.md) (`BusyNodesTest`)
 - [A cursor that got half the memory](a-cursor-that-got-half-the-memory.md) (`MemoryBudgetTest`)
 - [A flush kept a window of every field](a-flush-kept-every-fields-window.md) (`MixedShapesTest`)
 - [A batch that ended with Flush stayed charged](a-flushed-batch-stayed-charged.md) (`PostgresServerTest`)

@@ -93,6 +93,21 @@ Its one quiet run met the blackout's 28 s, and reached the hour that we had for 
 Run 6 collapsed at its fifth kill. In those 12 s the machine's host took 137 core-seconds, a third of all 32 cores, and 102 in the next. It had taken at most 33 during each earlier kill.
 But the host has disturbed only the new code's runs that much, so this does not show what 0.6.0 would have done.
 
+### With equal losses
+
+So we took the cores ourselves: a real-time process on each of the nodes' 16 cores used 35% of it during the fourth to sixth kills. 1b0148668 has the script, and also [refuses in time](bugs/a-starved-gateway-seldom-refused.md).
+Each run had a new cluster with **only three minutes stored,** which leaves more cores spare. The machine's host took at most 12 core-seconds, and no answer was wrong.
+
+| | 0.6.0 | | | New | | |
+|---|---|---|---|---|---|---|
+| Run | 1 | 3 | 5 | 2 | 4 | 6 |
+| Busy cores before the faults | 6.9 | 6.8 | 7.6 | 6.2 | 6.0 | 6.5 |
+| Blind at the worst kill, s | 22.2 | 18.5 | 11.8 | 8.3 | 8.9 | 6.7 |
+| Calm after the last | Over 25 | 18 | Over 25 | 13 | 19 | Over 25 |
+| Tries that timed out | 8,389 | 1,383 | 5,039 | 845 | 1,054 | 658 |
+
+**We found no regression:** the new code bears the same loss better. We did not time the two under equal losses with an hour stored, so the collapse of run 6 above is not shown to be cured.
+
 ## What stands in the way
 
 - **A blackout.** Starting and opening fill the cores for 16 s on the rig, before any client is served. A storage node's compiler alone then has had 0.6 of the 1.7 s that it needs. Images avoid that, and we know no other way with a JVM for each node.

@@ -22,7 +22,8 @@ So a gateway whose rounds stay above 0.83 s refuses at once, until it has caught
 | **Three times if the previous round was as long, as kept** | 1,278 | 706 | 534 | 1,005 | 39 to 55 |
 
 We had expected the unlimited first turn to be the cause, and the second row shows that it was not. Always counting three times did best, but then one long task, such as a cold gateway's first statement, has every request behind it refused.
-Calm comes no sooner, since the cores are the limit.
+Calm comes no sooner, since the cores are the limit. The table's builds had a timer for each waiting request, which `MessageCountTest` refused. The waits now share one.
+[At full size](../where-a-recovery-spends-its-time.md#with-equal-losses), 658 to 1,054 tries timed out where 0.6.0 had 1,383 to 8,389. That is the gain of all changes together.
 
 **Cost.** A gateway whose rounds stay at 0.8 to 1.1 s, for a reason that refusals do not cure, now refuses writes. It used to store most of them in just under 5 s.
 

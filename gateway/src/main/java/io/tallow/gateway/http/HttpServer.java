@@ -51,6 +51,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   private final Loop loop;
   private final SharedLoop turns;
+  private final FirstTurns firstTurns;
   private final Endpoints endpoints;
   private final BrowserGuard guard;
   private final Authenticator authenticator;
@@ -80,6 +81,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
       @Nullable SslContext tls) {
     this.loop = loop;
     this.turns = resources.loop();
+    this.firstTurns = new FirstTurns(loop, turns);
     this.door = resources.door();
     this.endpoints = endpoints;
     this.guard = guard;
@@ -297,14 +299,15 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   }
 
   private void runAfterAnyReset(
-      HttpCall call, HttpConnection from, BiConsumer<Response, Throwable> then) {
-    var turn = new FirstTurn(loop, turns, call, then);
+      HttpCall call,
+      HttpConnection from,
+      BiConsumer<@Nullable Response, @Nullable Throwable> then) {
     Duration wait = call.endpoint().onlyReads() ? Duration.ZERO : from.probeIfHangUpMayHide();
     if (wait.isZero()) {
-      turn.await();
+      firstTurns.run(call, then);
     } else {
       // The wait does not use up the request's patience, or a slow client could never write.
-      var _ = loop.schedule(wait, turn::await);
+      var _ = loop.schedule(wait, () -> firstTurns.run(call, then));
     }
   }
 

@@ -30,6 +30,6 @@ The statement, the rows and the times of all writes are the same, so every rule 
 | Add only rows that are dated after the last sighting to the early window | Not built. It does nothing for the pair above. Other turbines' rows would also lengthen a farm's baseline while the hot one's are withheld, and refute a true alarm. |
 | Ignore a table of which only keys are read | Not built. `faulty EXCEPT SELECT ...` has its present state in the keys. |
 
-A table that only supplies annotations could be told apart, by tracing which columns decide a row. That was not built.
+A table that only supplies annotations cannot be told apart behind an inner join, since its keys decide a row: a list of the turbines that are faulty now is joined in the same way. Behind a `LEFT JOIN` it could, by tracing its columns through groups and limits. That was not built, since a mistake there resolves a true alarm.
 
 **Tests.** `HeldAlarmsTest.aCoolRowEndsAnAlarmThatEndsEarlyAndReadsATableWithoutATime` and `aTableThatGivesTheEndAndThePresentValueKeepsThatEnd`. The pair is `aRiseOverABaselineIsHeld` and `aRecoveryFromUnderALimitEndsItsAlarm`, which is expected to fail.

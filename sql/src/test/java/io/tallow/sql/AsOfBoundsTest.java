@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which inequality of an as-of join decides, where one of its times is a constant. */
 class AsOfBoundsTest {
@@ -103,6 +104,18 @@ class AsOfBoundsTest {
     theNearestRowIsFound(
         "FARMS ASOF JOIN fleet p ON p.time <= now() AND p.time >= since AND power <= length(v.farm)",
         "3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "release 0.6.0 gives both answers, and either may be the one that is meant",
+      withExceptions = AssertionError.class)
+  void aConstantTimeCountsAlikeHoweverItIsJoined() {
+    String query =
+        "SELECT power FROM %s %%s JOIN (SELECT now() - INTERVAL '9 days' AS c) t ON true"
+                .formatted(FARMS)
+            + " ASOF JOIN fleet p ON p.time >= c AND power <= length(v.farm) / 2";
+    assertThat(client.run(query.formatted("LEFT"))).isEqualTo(client.run(query.formatted("INNER")));
   }
 
   /** Each filter stands in each place of each join, with each spelling of its constant. */

@@ -280,6 +280,7 @@ These are roughly in order of time. For the present design, start with [the cost
 - [Timing the reference load with an hour stored](timing-an-hour.md)
 - [Statements that overlap](overlaps.md)
 - [Three generic checks](three-generic-checks.md)
+- [Pages that disagreed](pages-that-disagreed.md)
 
 ## Figures
 

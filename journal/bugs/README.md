@@ -485,6 +485,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A blackout failed a block that held its tables](a-blackout-failed-a-held-block.md) (`BlockCommitTest`)
 - [A failed cancellation still counted](a-failed-cancellation-still-counted.md) (`HandOverTest`)
 - [A restore missed a cancellation by 0.6.0](a-restore-missed-a-cancellation-by-0-6-0.md) (`HandOverTest`, `S3ArchiveTest`)
+- [A running restore missed a cancellation](a-running-restore-missed-a-cancellation.md) (`HandOverTest`)
 - [A forced cancellation after a rehearsal left no trace](a-forced-cancellation-left-no-trace.md) (`HandOverTest`)
 - [A hand-over from 0.6.0 was refused](a-hand-over-from-0-6-0-was-refused.md) (`EarlierArchiveTest`, `HandOverTest`)
 - [The keys of a dropped database stayed behind](the-keys-of-a-dropped-database-stayed-behind.md) (`HandOverTest`)

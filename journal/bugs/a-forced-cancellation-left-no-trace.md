@@ -7,7 +7,7 @@
 **Fix.** A forced try writes `claims/overruled-ID` beside each outcome that is taken, and goes on to the next. A restore reads the pair as a cancellation, at its start and before it serves.
 A try without `--force` ignores that file, since an upload can land after its try has failed, and a real site may have taken over by then.
 
-A forced cancellation that cannot reach the folder still records nothing. That is what the operator vouches for.
+A forced cancellation that cannot reach the folder still records nothing. Its [next round](a-running-restore-missed-a-cancellation.md) shows it.
 
 The same tester found that the manual's way to take over from a read-only folder failed, because its command has `--attach`, which writes a claim. The error and the manual now say to leave that out.
 

@@ -21,12 +21,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hand-over leaves nothing acknowledged out of the archive (S30). */
 final class HandOverTest extends SqlStage {
@@ -152,11 +154,7 @@ final class HandOverTest extends SqlStage {
     archive.awaitRound();
     run(days(11, 20));
     Wish named = handOver();
-    Path marker =
-        archive.files().stream()
-            .filter(file -> file.toString().contains("/chains/"))
-            .max(Comparator.naturalOrder())
-            .orElseThrow();
+    Path marker = lastMarker();
     Files.move(marker, root.resolve("late"));
     var second = new SqlStage(new Stage(2)) {};
     var there = new StageArchive(second.stage, archive.folder());
@@ -249,13 +247,103 @@ final class HandOverTest extends SqlStage {
   @Test
   void aCancellationThatWasNotRecordedShowsInLaterRounds() throws IOException {
     Wish named = handOverAtVersion6();
+    cancelWithoutATrace();
+    assertThat(restoreWhileTheOldSiteRuns(new Stage(2), named))
+        .asString()
+        .contains("was cancelled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneAmidTheCopiesStopsTheRestoreToo(boolean handsOverAgain) throws IOException {
+    Stage there = new Stage(2);
+    var release = there.cluster.holdStorageRequests(ArchiveRequest.RecoverRegion.class::isInstance);
+    long id = startRestore(there, handOverAtVersion6());
+    runBothUntil(there, () -> there.isAt("restore", "copy"));
+    cancelWithoutATrace();
+    if (handsOverAgain) {
+      handOver();
+    }
+    release.complete(null);
+    assertThat(endWhileTheOldSiteRuns(there, id)).asString().contains("was cancelled");
+  }
+
+  @Test
+  void aRoundThatWasUnderWayAtTheCancellationProvesNothing() throws IOException {
+    Wish named = handOverAtVersion6();
+    archive.awaitRound();
+    Path marker = lastMarker();
+    Files.move(marker, root.resolve("late"));
+    cancelWithoutATrace();
+    Stage there = new Stage(2);
+    long id = startRestore(there, named);
+    there.world.runFor(Duration.ofSeconds(3));
+    Files.move(root.resolve("late"), marker);
+    there.world.runFor(Duration.ofSeconds(10));
+    assertThat(endWhileTheOldSiteRuns(there, id)).asString().contains("was cancelled");
+  }
+
+  @Test
+  @ExpectedToFail("0.6.0 neither writes nor reads the folder when it cancels")
+  void aCancellationJustAfterTheLastRoundStopsTheRestore() throws IOException {
+    Stage there = new Stage(2);
+    long id = startRestore(there, handOverAtVersion6());
+    runBothUntil(there, () -> there.isAt("restore", "commit"));
+    there.world.runFor(Duration.ofSeconds(2));
+    archive.awaitRound();
+    cancelWithoutATrace();
+    assertThat(endWhileTheOldSiteRuns(there, id)).isNotNull();
+  }
+
+  @Test
+  void aLaterHandOverAtVersion6IsNotTakenBeforeItIsComplete() throws IOException {
+    Wish cancelled = handOverAtVersion6();
+    cancelWithoutATrace();
+    Stage old = archive.stage();
+    var release = old.cluster.holdStorageRequests(StorageRequest.GateWrites.class::isInstance);
+    old.await(old.start(new Operation.HandOver()));
+    old.until("its orders", () -> old.isAt("hand_over", "stop_writes"));
+    archive.awaitRound();
+    assertThat(restoreWhileTheOldSiteRuns(new Stage(2), cancelled)).isNotNull();
+
+    release.complete(null);
+    assertThat(restoreWhileTheOldSiteRuns(new Stage(3), handOver())).isNull();
+  }
+
+  @Test
+  void aHandOverAtVersion6IsTakenAtOnceWithoutItsRound() {
+    handOverAtVersion6();
+    new StageArchive(new Stage(2), archive.folder())
+        .restore(DATABASE, DATABASE, archive.latest(), Ttl.KEEP);
+  }
+
+  @Test
+  void aForcedCancellationWithoutTheFolderStopsARestoreOnceARoundShowsIt() throws IOException {
+    begin();
+    Stage there = new Stage(2);
+    var release = there.cluster.holdStorageRequests(ArchiveRequest.RecoverRegion.class::isInstance);
+    long id = startRestore(there, handOver());
+    there.until("its copies", () -> there.isAt("restore", "copy"));
+    Files.move(archive.folder(), root.resolve("away"));
+    assertThat(stage.run(new Operation.CancelHandOver(number(), true)).failure()).isNull();
+    Files.move(root.resolve("away"), archive.folder());
+    archive.awaitRound();
+    release.complete(null);
+    assertThat(endWhileTheOldSiteRuns(there, id)).asString().contains("was cancelled");
+  }
+
+  private void cancelWithoutATrace() throws IOException {
     assertThat(archive.stage().run(new Operation.CancelHandOver(number())).failure()).isNull();
     for (Path outcome : outcomes()) {
       Files.delete(outcome);
     }
-    assertThat(restoreWhileTheOldSiteRuns(new Stage(2), named))
-        .asString()
-        .contains("was cancelled");
+  }
+
+  private Path lastMarker() {
+    return archive.files().stream()
+        .filter(file -> file.toString().contains("/chains/"))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
   }
 
   @Test
@@ -279,14 +367,26 @@ final class HandOverTest extends SqlStage {
   }
 
   private Failure restoreWhileTheOldSiteRuns(Stage there, Wish wish) {
+    return endWhileTheOldSiteRuns(there, startRestore(there, wish));
+  }
+
+  private long startRestore(Stage there, Wish wish) {
     var restore =
         new Operation.Restore(DATABASE, "" + archive.folder(), Ttl.KEEP, 0, null, wish, true);
-    long id = there.await(there.start(restore)).id();
-    for (int second = 0; second < 90 && there.ledger().result(id) == null; second++) {
+    return there.await(there.start(restore)).id();
+  }
+
+  private Failure endWhileTheOldSiteRuns(Stage there, long id) {
+    runBothUntil(there, () -> there.ledger().result(id) != null);
+    return there.ledger().result(id).failure();
+  }
+
+  private void runBothUntil(Stage there, BooleanSupplier condition) {
+    for (int second = 0; second < 90 && !condition.getAsBoolean(); second++) {
       there.world.runFor(Duration.ofSeconds(1));
       archive.stage().world.runFor(Duration.ofSeconds(1));
     }
-    return there.ledger().result(id).failure();
+    assertThat(condition.getAsBoolean()).isTrue();
   }
 
   @Test

@@ -66,10 +66,9 @@ class EarlierArchiveTest {
         SingleServer.start(
             Files.createDirectory(folder.resolve("second")), List.of(), "-Xmx400m")) {
       TallowClient client = second.client();
-      order(
-          client,
-          "restore?all=true&attach=true&old_site_stopped=true&history=%s&%s"
-              .formatted(history, archive));
+      String attach = "restore?all=true&attach=true&history=%s&%s".formatted(history, archive);
+      assertThat(outcomeOf(client, attach)).contains("add --old-site-stopped");
+      order(client, attach + "&old_site_stopped=true");
       assertThat(
               client
                   .execute("north", "SELECT details FROM assets WHERE name = 'edition'")

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -99,14 +100,35 @@ public record ArchiveCalls(Context context) {
   }
 
   /**
-   * A leader at cluster version 6 may cancel a hand-over without a file. Only a round whose
-   * checkpoint is later than the request shows that it has not, and the restore then takes that
-   * round. The next round may have been under way already, so it takes the one after.
+   * A leader at cluster version 6 may cancel a hand-over without a file, and only its later rounds
+   * show that. The restore takes the next round that shows a complete hand-over.
    */
   CompletableFuture<RestoreSource> confirmHandOver(String folder, RestoreSource found) {
     return found.header().recordsCancellations()
         ? completedFuture(found)
         : awaitLaterRound(folder, requireNonNull(found.point()), MOST_LOOKS);
+  }
+
+  /**
+   * Fails if the history's last round no longer shows this hand-over. At cluster version 6 the next
+   * round must show it too, since the one that {@link #confirmHandOver} took may have been under
+   * way at a cancellation.
+   */
+  CompletableFuture<Done> confirmAgain(
+      String folder, String history, long handOver, boolean oldSiteStopped) {
+    Function<RestoreSource, RestoreSource> requireSame =
+        found -> {
+          ArchiveState.HandOver shown = found.header().handOver();
+          if (shown == null || shown.number() != handOver) {
+            throw HandOverOutcome.cancelled();
+          }
+          return found;
+        };
+    return source(folder, new Archived.Wish(history, null, 0))
+        .thenApply(requireSame)
+        .thenCompose(last -> oldSiteStopped ? completedFuture(last) : confirmHandOver(folder, last))
+        .thenApply(requireSame)
+        .thenApply(_ -> Done.DONE);
   }
 
   private CompletableFuture<RestoreSource> awaitLaterRound(
@@ -122,7 +144,7 @@ public record ArchiveCalls(Context context) {
         };
     return find(folder, new Archived.Wish(first.history(), null, 0))
         .thenCompose(latest ->
-            latest.round() < first.round() + 2
+            latest.round() <= first.round()
                 ? lookAgain.get()
                 : source(folder, latest, true)
                     .thenCompose(found ->

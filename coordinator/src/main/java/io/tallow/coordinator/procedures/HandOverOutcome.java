@@ -155,8 +155,8 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
     return new TallowException(
         ErrorCode.INVALID_VALUE,
         "that hand-over was made at cluster version 6, and no later round shows whether it was"
-            + " cancelled. Let the old site run. If it is stopped, and has taken no write since the"
-            + " hand-over, add --old-site-stopped");
+            + " cancelled. Let the old site run, and restore from the folder that it writes. If it is"
+            + " stopped, and has taken no write since the hand-over, add --old-site-stopped");
   }
 
   /** Whether no site may take over by this file. */

@@ -2,6 +2,7 @@ package io.tallow.coordinator.procedures;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
@@ -24,6 +25,7 @@ import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Archived;
 import io.tallow.wire.CatalogBytes;
+import io.tallow.wire.Done;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Operation.Restore.Ttl;
 import io.tallow.wire.Probe;
@@ -37,6 +39,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -124,6 +127,7 @@ public sealed interface Restore extends Task {
    * @param claim null unless it attaches, and so leaves older objects in the archive for now
    * @param handOver null unless it takes the place of a site that has handed over
    * @param oldSiteStopped whether it may do so without recording that
+   * @param namedHandOver the number of the hand-over that it was asked for, or 0
    */
   record Job(
       long databaseId,
@@ -136,7 +140,8 @@ public sealed interface Restore extends Task {
       @Since(6) Archived.@Nullable Point point,
       @Since(6) @Nullable String claim,
       @Since(value = 7, hint = true) @Nullable String handOver,
-      @Since(value = 7, hint = true) boolean oldSiteStopped) {
+      @Since(value = 7, hint = true) boolean oldSiteStopped,
+      @Since(value = 7, hint = true) long namedHandOver) {
     String progress(int number) {
       return "table " + (number - firstTable + 1) + " of " + (tables - firstTable);
     }
@@ -236,7 +241,8 @@ public sealed interface Restore extends Task {
               found.point(),
               claimFor(context, attach, folder, found.point()),
               keepsName() ? found.handOver() : null,
-              oldSiteStopped());
+              oldSiteStopped(),
+              found.namedHandOver(wish != null && wish.needsHandOver()));
       List<Change> changes = new ArrayList<>(List.of(unfinished(context, made.id(), made)));
       changes.addAll(
           new RestoredAlerts(context, header, attach && keepsName())
@@ -283,7 +289,8 @@ public sealed interface Restore extends Task {
               found.point(),
               claimFor(context, request.attach(), request.folder(), found.point()),
               found.handOver(),
-              request.oldSiteStopped());
+              request.oldSiteStopped(),
+              found.namedHandOver(request.needsHandOver()));
       List<Change> changes = new ArrayList<>();
       Map<String, Long> ids = new HashMap<>();
       for (BackupIndex.Member member : header.databases()) {
@@ -578,15 +585,12 @@ public sealed interface Restore extends Task {
   record Commit(Job job) implements Filling {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      String handOver = job.handOver();
-      if (handOver != null) {
+      if (job.handOver() != null || job.namedHandOver() != 0) {
         return context
             .folders()
             .call(
                 job.folder(),
-                index ->
-                    HandOverOutcome.take(
-                        new ArchiveFolder(index.folder()), handOver, job.oldSiteStopped()),
+                index -> confirm(context).thenCompose(_ -> take(index)),
                 _ -> show(context, List.of()));
       }
       Whole whole = job.whole();
@@ -601,6 +605,25 @@ public sealed interface Restore extends Task {
                       show(
                           context,
                           tokens(context, header, job.databaseId(), context.state().nextId())));
+    }
+
+    /** The copies may have taken hours, and not every cancellation writes an outcome. */
+    private CompletableFuture<Done> confirm(Context context) {
+      return job.namedHandOver() == 0
+          ? completedFuture(Done.DONE)
+          : new ArchiveCalls(context)
+              .confirmAgain(
+                  job.folder(),
+                  requireNonNull(job.point()).history(),
+                  job.namedHandOver(),
+                  job.oldSiteStopped());
+    }
+
+    private CompletableFuture<Done> take(BackupIndex index) {
+      String handOver = job.handOver();
+      return handOver == null
+          ? completedFuture(Done.DONE)
+          : HandOverOutcome.take(new ArchiveFolder(index.folder()), handOver, job.oldSiteStopped());
     }
 
     private Outcome<Task, Change> show(Context context, List<Change> tokens) {

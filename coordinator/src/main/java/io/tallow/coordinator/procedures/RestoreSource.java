@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.coordinator.state.Change;
@@ -27,6 +28,11 @@ record RestoreSource(
     BackupIndex.Header header, Archived.@Nullable Point point, @Nullable String handOver) {
   /** A round comes every few seconds, so a wait for it that is longer has no end in sight. */
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+
+  /** The number of its hand-over if the restore has asked for that by name, and otherwise 0. */
+  long namedHandOver(boolean isNamed) {
+    return isNamed ? requireNonNull(header.handOver()).number() : 0;
+  }
 
   static void requireKept(Archived.Point point, long floor) {
     if (point.base() < floor) {

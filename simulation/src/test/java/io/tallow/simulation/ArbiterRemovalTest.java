@@ -2,11 +2,14 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.procedure.Result;
+import io.tallow.procedure.Status;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,9 +35,22 @@ final class ArbiterRemovalTest {
     assertThat(stage.state().findNode("arbiter")).isNull();
   }
 
+  /** On an idle leader all steps share one entry, so no commit can set the vote off. */
+  @Test
+  void oneThatGetsAVoteDuringItsRemovalStays() {
+    var wasAsked = new AtomicBoolean();
+    stage.consensus.countsAnArbiter = () -> wasAsked.getAndSet(true);
+
+    Result removal = stage.run(REMOVAL);
+
+    assertThat(removal.status()).as("it had passed its first check").isEqualTo(Status.ROLLED_BACK);
+    assertThat(removal.failure().message()).contains("count on the arbiter's vote");
+    assertThat(stage.state().node("arbiter").draining()).isFalse();
+  }
+
   @Test
   void oneThatVotesStays() {
-    stage.consensus.countsAnArbiter = true;
+    stage.consensus.countsAnArbiter = () -> true;
 
     assertThat(stage.run(REMOVAL).failure().message()).contains("count on the arbiter's vote");
 

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -36,7 +37,7 @@ final class IdealConsensus {
   private final Map<String, Participant> participants = new TreeMap<>();
 
   /** The ideal log has no arbiter, but its members can say that one votes. */
-  boolean countsAnArbiter;
+  BooleanSupplier countsAnArbiter = () -> false;
 
   private final Map<String, Snapshot> savedSnapshots = new HashMap<>();
   private final Map<Integer, byte[]> expectedSnapshots = new HashMap<>();
@@ -337,7 +338,7 @@ final class IdealConsensus {
 
     @Override
     public boolean arbiterVotes() {
-      return countsAnArbiter;
+      return countsAnArbiter.getAsBoolean();
     }
 
     @Override

@@ -649,6 +649,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A rescue went to a host that was still opening its own regions](a-rescue-went-to-a-host-that-was-still-opening.md) (`RestlessHostsTest`)
 - [Restarts left heirs with too many regions](restarts-left-heirs-with-too-many-regions.md) (`HeirsAfterRestartsTest`)
 - [A dead disk stood for its host](a-dead-disk-stood-for-its-host.md) (`PactWitnessesTest`)
+- [A drain closed a region with a held flush](a-drain-closed-a-region-with-a-held-flush.md) (`LessMemoryTest`)
 - [A fatal flush killed four nodes](a-fatal-flush-killed-four-nodes.md) (`FatalWorkTest`)
 - [A full link failed sound nodes over](a-full-link-failed-sound-nodes-over.md) (`HealthTest`)
 - [A held flush kept its region closed](a-held-flush-kept-its-region-closed.md) (`LessMemoryTest`)

@@ -2,20 +2,22 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All storage nodes crash, and come back with too little memory for any region's tail. */
 final class LessMemoryTest {
@@ -63,6 +65,72 @@ final class LessMemoryTest {
 
   @Test
   void aRegionWhoseFlushIsHeldBackGoesToANodeWithTheMemoryForIt() {
+    var held = holdAFlush();
+
+    held.assertStaysFor(Duration.ofSeconds(35));
+
+    held.stage.cluster.dropStorageCalls((_, _) -> false);
+    held.stage.settle();
+  }
+
+  @Test
+  void aDrainLeavesItThereUntilTheHoldEnds() {
+    var held = holdAFlush();
+    Stage stage = held.stage;
+
+    long drain = stage.await(stage.start(new Operation.Drain(held.large))).id();
+
+    held.assertStaysFor(Duration.ofSeconds(35));
+    assertThat(stage.regionsOn(held.large)).isOne();
+    assertThat(stage.results("move_region")).allMatch(move -> move.failure() == null);
+    stage.cluster.dropStorageCalls((_, _) -> false);
+    stage.until("the drain ends", () -> stage.ledger().result(drain) != null);
+    assertThat(stage.ledger().result(drain).failure()).isNull();
+    assertThat(stage.regionsOn(held.large)).isZero();
+    stage.settle();
+  }
+
+  @Test
+  void aDrainGivesItToAnotherLargeNode() {
+    var held = holdAFlush();
+    Stage stage = held.stage;
+    stage.cluster.addNode("storage-9", Role.STORAGE, "host-9");
+
+    assertThat(stage.run(new Operation.Drain(held.large)).failure()).isNull();
+
+    assertThat(stage.ownerName(stage.region())).isEqualTo("storage-9");
+    assertThat(stage.region().isFlushHeld()).isTrue();
+    stage.awaitService();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOperatorCannotMoveItToASmallNode(boolean namesTheNode) {
+    var held = holdAFlush();
+    var move = new Operation.MoveRegion(held.id, namesTheNode ? held.small : null);
+
+    long id = held.stage.await(held.stage.start(move)).id();
+
+    held.assertStaysFor(Duration.ofSeconds(15));
+    assertThat(held.stage.ledger().result(id).failure().message()).contains("held back");
+  }
+
+  /** A region that only {@code large} can open while its flush is held back. */
+  private record Held(Stage stage, long id, String small, String large, List<Machine> killed) {
+    boolean serves() {
+      Region region = stage.state().regions().get(id);
+      return region.tenure().confirmedAt() != 0 && stage.ownerName(region).equals(large);
+    }
+
+    void assertStaysFor(Duration time) {
+      assertThat(stage.world.runUntil(() -> !serves(), time))
+          .as("it leaves the large node while its flush is held back")
+          .isFalse();
+      assertThat(killed).hasSize(3);
+    }
+  }
+
+  private static Held holdAFlush() {
     var stage = new Stage(1, Duration.ofMinutes(3));
     long id = stage.region().id();
     List<Machine> owners = stage.cluster.machines(Role.STORAGE);
@@ -102,16 +170,16 @@ final class LessMemoryTest {
     stage.cluster.mostRegions = 10_000;
     stage.cluster.bootIfDown(large);
 
-    BooleanSupplier serves =
-        () ->
-            stage.state().regions().get(id).tenure().confirmedAt() != 0
-                && stage.owner(stage.state().regions().get(id)).equals(large);
-    assertThat(stage.world.runUntil(serves, Duration.ofSeconds(10))).isTrue();
-    assertThat(stage.world.runUntil(() -> !serves.getAsBoolean(), Duration.ofSeconds(35)))
-        .as("it leaves the large node while its flush is held back")
-        .isFalse();
-    assertThat(killed).hasSize(3);
-    stage.cluster.dropStorageCalls((_, _) -> false);
-    stage.settle();
+    var held = new Held(stage, id, nameOf(stage, small), nameOf(stage, large), killed);
+    assertThat(stage.world.runUntil(held::serves, Duration.ofSeconds(10))).isTrue();
+    return held;
+  }
+
+  private static String nameOf(Stage stage, Machine machine) {
+    return stage.state().nodes(Role.STORAGE).stream()
+        .map(Node::name)
+        .filter(name -> stage.world.machine(name).equals(machine))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -144,16 +144,12 @@ public final class Relief {
    */
   private @Nullable Long largerThan(Lease owner) {
     return state.leases().all().stream()
-        .filter(lease -> lease.isLive() && memoryOf(lease) > memoryOf(owner))
+        .filter(lease -> lease.isLive() && state.memoryOf(lease) > state.memoryOf(owner))
         .filter(
             lease -> fitness.canServe(lease) && !state.isDraining(lease) && state.roomOf(lease) > 0)
-        .max(Comparator.comparingInt(this::memoryOf))
+        .max(Comparator.comparingInt(state::memoryOf))
         .map(Lease::id)
         .orElse(null);
-  }
-
-  private int memoryOf(Lease lease) {
-    return state.node(lease.node().name()).mostRegions();
   }
 
   /** An owner without cores can take a minute over what a node that is done opens in a second. */

@@ -17,6 +17,7 @@ import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Role;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -61,7 +62,10 @@ public sealed interface Drain extends Task {
       List<Node> draining = stillDraining(context, nodes);
       for (Node node : draining) {
         if (node.role() == Role.STORAGE && node.lease() != Tenure.NO_OWNER) {
-          state.regions().ownedBy(node.lease()).stream().limit(MOVES_AT_ONCE).forEach(leaving::add);
+          state.regions().ownedBy(node.lease()).stream()
+              .sorted(Comparator.comparing(Region::isFlushHeld))
+              .limit(MOVES_AT_ONCE)
+              .forEach(leaving::add);
           for (Region coming : state.regions().promisedTo(node.lease())) {
             if (coming.lease() == Tenure.NO_OWNER) {
               return context.waitOn(coming.id(), "the split that makes region " + coming.id());
@@ -92,10 +96,20 @@ public sealed interface Drain extends Task {
       }
       List<Submission<Task>> moves = new ArrayList<>();
       for (Region region : leaving) {
-        Lease next = state.leases().get(owners.choose(region));
-        moves.add(MoveRegion.of(region.id(), next.node().name()));
+        OwnerChooser able =
+            MoveRegion.needsItsOwnersMemory(context, region)
+                ? context.owners(staying.and(to -> MoveRegion.mayGoTo(context, region, to)), 1)
+                : owners;
+        if (able != null) {
+          Lease next = state.leases().get(able.choose(region));
+          moves.add(MoveRegion.of(region.id(), next.node().name()));
+        }
       }
-      return context.after(moves, this);
+      return moves.isEmpty()
+          ? context.waitForNodes(
+              "the end of the hold on the flush of region %d, or a node with as much memory"
+                  .formatted(leaving.getFirst().id()))
+          : context.after(moves, this);
     }
 
     @Override

@@ -1,6 +1,9 @@
 package io.tallow.coordinator.procedures;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
@@ -38,20 +41,21 @@ public sealed interface MoveRegion extends Task {
     @Nullable Long destination(Context context, Region region) {
       if (target == null) {
         Long reserved = context.reservations().leaseFor(region);
-        return reserved != null && ifUsable(context, reserved) != null
+        return reserved != null && ifUsable(context, region, reserved) != null
             ? reserved
             : nextOwner(context, region);
       }
       Node node = context.state().findNode(target);
-      return node == null ? null : ifUsable(context, node.lease());
+      return node == null ? null : ifUsable(context, region, node.lease());
     }
 
-    private static @Nullable Long ifUsable(Context context, long leaseId) {
+    private static @Nullable Long ifUsable(Context context, Region region, long leaseId) {
       Lease lease = context.state().leases().findLive(leaseId);
       return lease != null
               && context.fitness().canServe(lease)
               && !context.state().isDraining(lease)
               && context.state().roomOf(lease) > 0
+              && mayGoTo(context, region, lease)
           ? lease.id()
           : null;
     }
@@ -59,7 +63,12 @@ public sealed interface MoveRegion extends Task {
     void requireTarget(Context context, Region region) {
       if (destination(context, region) == null) {
         String which = target == null ? "no other storage node is" : target + " is not";
-        throw new TallowException(ErrorCode.INVALID_VALUE, which + " a usable storage node");
+        String needs =
+            needsItsOwnersMemory(context, region)
+                ? " with as much memory as the owner, which the region needs while its flush is held back"
+                : "";
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE, which + " a usable storage node" + needs);
       }
     }
   }
@@ -96,7 +105,8 @@ public sealed interface MoveRegion extends Task {
 
   /** Where a region goes if no target is named: to a lease that is at ease, if there is one. */
   static @Nullable Long nextOwner(Context context, Region region) {
-    Predicate<Lease> other = lease -> lease.id() != region.lease();
+    Predicate<Lease> other =
+        lease -> lease.id() != region.lease() && mayGoTo(context, region, lease);
     for (Predicate<Lease> wanted : List.of(other.and(context.fitness()::isAtEase), other)) {
       Map<Long, Long> next = context.heirs().choose(List.of(region), wanted);
       if (next != null) {
@@ -104,6 +114,19 @@ public sealed interface MoveRegion extends Task {
       }
     }
     return null;
+  }
+
+  /** Every move obeys this, since a smaller node may need a flush in order to open the region. */
+  static boolean mayGoTo(Context context, Region region, Lease target) {
+    ClusterState state = context.state();
+    return !needsItsOwnersMemory(context, region)
+        || state.memoryOf(target) >= state.memoryOf(state.leases().get(region.lease()));
+  }
+
+  /** A region that its owner cannot open either has nothing to lose. */
+  static boolean needsItsOwnersMemory(Context context, Region region) {
+    return region.isFlushHeldAt(NANOSECONDS.toMillis(context.wallNanos()))
+        && !region.awaitsHeldFlush();
   }
 
   /**

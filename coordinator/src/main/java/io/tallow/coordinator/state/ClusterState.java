@@ -380,6 +380,11 @@ public final class ClusterState {
     return node != null && node.draining();
   }
 
+  /** Its node's memory, counted in the regions that fit. */
+  public int memoryOf(Lease lease) {
+    return node(lease.node().name()).mostRegions();
+  }
+
   /** Whether a region's owner is lost, or the next has yet to open it and confirm that. */
   public boolean isFailingOver(Region region) {
     if (region.lease() == Tenure.NO_OWNER || region.tenure().isConfirmed()) {

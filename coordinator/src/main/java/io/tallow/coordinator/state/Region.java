@@ -91,6 +91,11 @@ public record Region(
     return flush != null && !flush.begun() && flush.losses() >= RewriteTry.LOSSES_BEFORE_A_HOLD;
   }
 
+  /** The record of a hold outlasts the hold, until an owner asks to flush again. */
+  public boolean isFlushHeldAt(long wallMillis) {
+    return isFlushHeld() && flush != null && wallMillis < flush.heldUntilMillis();
+  }
+
   /** Whether its owner lacks the memory to open it without that flush. */
   public boolean awaitsHeldFlush() {
     return isFlushHeld() && flush != null && flush.lease() == lease() && tenure.confirmedAt() == 0;

@@ -305,6 +305,11 @@ final class HandOverTest extends SqlStage {
     old.until("its orders", () -> old.isAt("hand_over", "stop_writes"));
     archive.awaitRound();
     assertThat(restoreWhileTheOldSiteRuns(new Stage(2), cancelled)).isNotNull();
+    // Release 0.6.0 does not record the round before a hand-over, so any name gets this far.
+    Wish amid = Wish.of(archive.history() + "@" + old.state().archive().head().round(), null, 0);
+    assertThat(restoreWhileTheOldSiteRuns(new Stage(4), amid))
+        .asString()
+        .contains("no later round");
 
     release.complete(null);
     assertThat(restoreWhileTheOldSiteRuns(new Stage(3), handOver())).isNull();

@@ -279,6 +279,7 @@ These are roughly in order of time. For the present design, start with [the cost
 - [Testing modules side by side](testing-side-by-side.md)
 - [Timing the reference load with an hour stored](timing-an-hour.md)
 - [Statements that overlap](overlaps.md)
+- [Scenarios for the rules that 0.7.0 changed](scenarios-for-changed-rules.md)
 - [Three generic checks](three-generic-checks.md)
 - [Pages that disagreed](pages-that-disagreed.md)
 

@@ -21,6 +21,8 @@ import picocli.CommandLine.Command;
       LostRegion.class,
       CoordinatorBurst.class,
       LostDisks.class,
+      AcceptedLoss.class,
+      StaleHeirs.class,
       LookAlikes.class,
       LostRacks.class,
       LostDeputies.class,

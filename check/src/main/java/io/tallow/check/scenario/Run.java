@@ -65,6 +65,10 @@ record Run(
   }
 
   static void awaitNodes(Testbed testbed, Admin admin) throws IOException {
+    awaitNodes(testbed.nodes(), admin);
+  }
+
+  static void awaitNodes(List<Node> nodes, Admin admin) throws IOException {
     var missing = new AtomicReference<>(List.of("system.nodes"));
     try {
       Pause.until(
@@ -73,10 +77,7 @@ record Run(
           () -> {
             List<String> up = admin.nodesUp();
             List<String> down =
-                testbed.nodes().stream()
-                    .map(Node::name)
-                    .filter(name -> !up.contains(name))
-                    .toList();
+                nodes.stream().map(Node::name).filter(name -> !up.contains(name)).toList();
             missing.set(down);
             return down.isEmpty();
           });

@@ -2,6 +2,7 @@
 // returned. Each restored process makes the second call, with its own arguments.
 #include <malloc.h>
 #include <signal.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <time.h>
@@ -99,6 +100,14 @@ static void JNICALL on_start(jvmtiEnv *own, JNIEnv *java, jthread thread) {
   (*own)->SetJNIFunctionTable(own, &calls);
 }
 
+/** The file that this library was loaded from belongs neither in the image nor in a child process. */
+static void close_library(void) {
+  const char *name = getenv("LD_PRELOAD");
+  int file;
+  if (name && sscanf(name, LIBRARY_NAME, &file) == 1) close(file);
+  unsetenv("LD_PRELOAD");
+}
+
 /** The options are the facts in hexadecimal, each with a comma, and then the image's path. */
 JNIEXPORT jint JNICALL Agent_OnLoad(JavaVM *machine, char *options, void *reserved) {
   (void)reserved;
@@ -108,6 +117,7 @@ JNIEXPORT jint JNICALL Agent_OnLoad(JavaVM *machine, char *options, void *reserv
     if (*options++ != ',') return JNI_ERR;
   }
   image_path = strdup(options);
+  close_library();
 
   jvmtiCapabilities wanted = {.can_tag_objects = 1};
   jvmtiEventCallbacks callbacks = {.VMInit = on_start};

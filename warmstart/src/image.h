@@ -5,6 +5,8 @@
 #include <stdint.h>
 
 #define IMAGE_FORMAT "warmstart 1"
+/** The name by which a JVM that is to be saved loads the library. */
+#define LIBRARY_NAME "/proc/self/fd/%d"
 
 enum { PAGE = 4096, MOST_STEPS = 8192, PATH_BYTES = 1 << 16, FACTS = 7 };
 

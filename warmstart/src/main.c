@@ -50,18 +50,22 @@ static char *joined(const char *first, const char *second, const char *third) {
   return text;
 }
 
-static char *library_path(void) {
+/** LD_PRELOAD and -agentpath cannot quote a space, colon or equals sign, so they name an open file. */
+static char *open_library(void) {
   char own[PATH_MAX] = {0};
   if (readlink("/proc/self/exe", own, sizeof own - 1) < 0) fail("cannot read /proc/self/exe");
   *strrchr(own, '/') = 0;
-  if (strpbrk(own, " :=")) fail("its folder's path must have no space, colon or equals sign");
-  return joined(own, "/", "libwarmstart.so");
+  char *path = joined(own, "/", "libwarmstart.so"), *name;
+  int file = open(path, O_RDONLY);
+  if (file < 0) fail(joined("cannot read ", path, ""));
+  if (asprintf(&name, LIBRARY_NAME, file) < 0) fail("out of memory");
+  return name;
 }
 
 /** The JVM gets no other variables than it needs to start, so that none can end up in the image. */
 static _Noreturn void save(const char *path, const struct start *start) {
   if (getenv("LD_PRELOAD") || getenv("GLIBC_TUNABLES")) fail("unset LD_PRELOAD and GLIBC_TUNABLES to save an image");
-  char *library = library_path();
+  char *library = open_library();
   // A thread's restartable sequence would have to be registered again.
   char *variables[32] = {joined("LD_PRELOAD", "=", library), "GLIBC_TUNABLES=glibc.pthread.rseq=0"};
   int count = 2;

@@ -124,8 +124,13 @@ public final class Trainee implements AutoCloseable {
 
   private void tell(String... words) throws IOException {
     requireAlive();
-    orders.write(String.join(SEPARATOR, words) + "\n");
-    orders.flush();
+    try {
+      orders.write(String.join(SEPARATOR, words) + "\n");
+      orders.flush();
+    } catch (IOException _) {
+      // It is dying, and only its log says why.
+      throw failure();
+    }
   }
 
   @Override

@@ -48,6 +48,9 @@ class WarmStartTest {
   private static final String UNABLE =
       "(?s).*(this kernel|cannot read /proc|this system cannot restore).*";
 
+  /** It has the separators of LD_PRELOAD and -agentpath. */
+  private static final String TOOLS = "a folder:with=signs";
+
   @TempDir static Path top;
   private static Path jar;
   private static Path image;
@@ -91,7 +94,7 @@ class WarmStartTest {
             && System.getProperty("os.arch").equals("amd64"),
         "needs Linux on x86-64");
     assumeTrue(Files.isExecutable(Path.of("/usr/bin/cc")), "needs a C compiler");
-    Programs.run(List.of("../warmstart/build", top.toString()));
+    Programs.run(List.of("../warmstart/build", top.resolve(TOOLS).toString()));
 
     var manifest = new Manifest();
     Attributes attributes = manifest.getMainAttributes();
@@ -344,7 +347,7 @@ class WarmStartTest {
 
   private static Outcome tool(
       List<String> words, List<String> java, Consumer<ProcessBuilder> change) throws IOException {
-    var builder = new ProcessBuilder(top.resolve("warmstart").toString());
+    var builder = new ProcessBuilder(top.resolve(TOOLS).resolve("warmstart").toString());
     builder.command().addAll(words);
     builder.command().addAll(java);
     builder.environment().clear();

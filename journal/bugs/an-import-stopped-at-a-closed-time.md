@@ -4,7 +4,7 @@
 
 **Cause.** No client could read either limit.
 
-**Fix.** `system.tables` shows them as `closed_after` and `closed_before`, and the check covers them. A gateway of 0.6.0 lacks the columns, so an import through one still misses them.
+**Fix.** `system.time_limits` shows them as `closed_after` and `closed_before`, and the check covers them. [At first they were in `system.tables`](an-import-needed-the-coordinators.md). A gateway of 0.6.0 lacks them, so an import through one still misses them.
 A flag that makes a write a rehearsal was not built, since an older gateway would ignore it and store the rows.
 
 **Tests.** `DeclaredTablesTest.rowsPastMaxFutureAreLeftOutOnlyOnRequest` and `rowsAtATimeThatAViewHasClosedAreLeftOutOnlyOnRequest`.

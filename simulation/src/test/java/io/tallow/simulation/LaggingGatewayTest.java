@@ -57,6 +57,23 @@ final class LaggingGatewayTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "none | ALTER DATABASE south SET (max_future = '1 minute') | [[0]]",
+        "1 minute | ALTER DATABASE south SET (max_future = 'none') | [[1]]",
+        "none | ALTER TABLE t RENAME TO u | []",
+        "none | DROP TABLE t | []"
+      })
+  void timeLimitsAreThoseOfTheLatestChange(String maxFuture, String change, String rows) {
+    run("ALTER DATABASE south SET (max_future = '" + maxFuture + "')");
+    lagBehind(change);
+    String query =
+        "SELECT closed_after IS NULL FROM system.time_limits WHERE database = 'south' AND table_name = 't'";
+    assertThat(lagging.decide(DATABASE, query).rows().rows()).hasToString(rows);
+  }
+
+  @ParameterizedTest
   @CsvSource({"max_future = '1 minute', max_future = 'none'", "max_series = 1, max_series = 0"})
   void aRefusalThatNoRegionSeesIsConfirmed(String before, String after) {
     run("ALTER DATABASE south SET (" + before + ")");

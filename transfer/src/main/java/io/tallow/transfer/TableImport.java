@@ -3,8 +3,10 @@ package io.tallow.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.tallow.client.Reply;
 import io.tallow.client.Sql;
 import io.tallow.client.TallowClient;
+import io.tallow.model.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -94,7 +96,7 @@ record TableImport(TallowClient client, String database, String table, Progress 
     } else {
       requireKnownTags(existing.get().shape(), rows.shape());
       new ConstraintCheck(client, database, existing.get(), rows, options.merge, progress).run();
-      addMissingColumns(existing.get().shape(), rows.shape(), limits);
+      addMissingColumns(existing.get().shape(), rows.shape());
     }
     long sent = send(rows, writer, inserts);
     if (sent < rows.count()) {
@@ -119,9 +121,12 @@ record TableImport(TallowClient client, String database, String table, Progress 
     return !ttl.isZero() || limits.closesTimes();
   }
 
-  /** Asks first, because a token that may write to a database may not create it. */
+  /**
+   * Asks first, because a token that may write to a database may not create it. It asks by an empty
+   * write, since a listing would need the coordinators.
+   */
   static void createDatabaseIfMissing(TallowClient client, String database) throws IOException {
-    if (TallowClient.retrying(() -> client.sql(database, "SHOW TABLES")).status() == 404) {
+    if (TallowClient.retrying(() -> client.write(database, "")).status() == 404) {
       client.execute(null, "CREATE DATABASE IF NOT EXISTS " + Sql.name(database));
     }
   }
@@ -137,14 +142,13 @@ record TableImport(TallowClient client, String database, String table, Progress 
     }
   }
 
-  private void addMissingColumns(TableShape existing, TableShape wanted, WriteLimits limits)
-      throws IOException {
+  private void addMissingColumns(TableShape existing, TableShape wanted) throws IOException {
     List<TableColumn> missing =
         wanted.fields().stream().filter(field -> existing.column(field.name()).isEmpty()).toList();
     if (missing.isEmpty()) {
       return;
     }
-    if (!limits.takesNewFields()) {
+    if (forbidsNewColumns()) {
       throw new TransferException(
           "the table has no column %s, and its database has auto_create = false; correct the name, or add the column first"
               .formatted(CsvHeader.list(missing.stream().map(TableColumn::name).toList())));
@@ -155,6 +159,16 @@ record TableImport(TallowClient client, String database, String table, Progress 
             .collect(joining(", ", "ALTER TABLE " + Sql.name(table) + " ", ""));
     progress.note(statement);
     client.execute(database, statement);
+  }
+
+  /** It needs the coordinators, as the new columns do. */
+  private boolean forbidsNewColumns() throws IOException {
+    String query =
+        "SELECT 1 FROM system.tables WHERE database = %s AND table_name = %s AND NOT auto_create"
+            .formatted(Sql.literal(database), Sql.literal(table));
+    Reply reply = TallowClient.retrying(() -> client.sql(database, query));
+    // Amid an upgrade, a gateway of 0.6.0 lacks that column.
+    return !reply.code().equals(ErrorCode.UNKNOWN_COLUMN.sqlState()) && reply.rows().size() > 0;
   }
 
   /** Returns the number of rows. */

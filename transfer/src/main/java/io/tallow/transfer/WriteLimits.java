@@ -9,30 +9,29 @@ import java.io.IOException;
 import java.time.Instant;
 
 /**
- * What a table refuses for reasons that its definition does not show.
+ * The times that a table refuses for reasons that its definition does not show.
  *
  * @param closedBefore a materialized view could not count an earlier row
  * @param closedAfter a later row is past the database's {@code max_future}
  */
-record WriteLimits(boolean takesNewFields, Instant closedBefore, Instant closedAfter) {
-  static final WriteLimits NONE = new WriteLimits(true, Instant.MIN, Instant.MAX);
+record WriteLimits(Instant closedBefore, Instant closedAfter) {
+  static final WriteLimits NONE = new WriteLimits(Instant.MIN, Instant.MAX);
 
   static WriteLimits of(TallowClient client, String database, String table) throws IOException {
     String query =
-        "SELECT auto_create, closed_before, closed_after FROM system.tables WHERE database = %s AND table_name = %s"
+        "SELECT closed_before, closed_after FROM system.time_limits WHERE database = %s AND table_name = %s"
             .formatted(Sql.literal(database), Sql.literal(table));
     Reply reply = TallowClient.retrying(() -> client.sql(database, query));
-    // Amid an upgrade, a gateway of 0.6.0 lacks those columns.
-    if (reply.code().equals(ErrorCode.UNKNOWN_COLUMN.sqlState())) {
+    // Amid an upgrade, a gateway of 0.6.0 lacks that table.
+    if (reply.code().equals(ErrorCode.UNKNOWN_TABLE.sqlState())) {
       return NONE;
     }
     Rows rows = reply.rows();
     return rows.size() == 0
         ? NONE
         : new WriteLimits(
-            Boolean.TRUE.equals(rows.cell(0, 0)),
-            rows.cell(0, 1) == null ? Instant.MIN : rows.time(0, 1),
-            rows.cell(0, 2) == null ? Instant.MAX : rows.time(0, 2));
+            rows.cell(0, 0) == null ? Instant.MIN : rows.time(0, 0),
+            rows.cell(0, 1) == null ? Instant.MAX : rows.time(0, 1));
   }
 
   boolean closesTimes() {

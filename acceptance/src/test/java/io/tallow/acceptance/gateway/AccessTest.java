@@ -219,6 +219,7 @@ class AccessTest {
             "system.locks",
             "system.dropped_tables",
             "system.tables",
+            "system.time_limits",
             "system.tenants",
             "pg_class",
             "pg_attribute",

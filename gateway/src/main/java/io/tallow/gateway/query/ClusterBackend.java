@@ -38,6 +38,7 @@ import io.tallow.sql.api.SpillFile;
 import io.tallow.sql.api.StagingLease;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
+import io.tallow.sql.plan.Planner;
 import io.tallow.wire.Author;
 import io.tallow.wire.Token;
 import io.tallow.wire.fair.Job;
@@ -382,7 +383,9 @@ final class ClusterBackend implements Backend {
   public CompletableFuture<SystemTable> systemTable(String name, ListingFilter filter) {
     return statement()
         .monitoring()
-        .await(new SystemTables(router, principal, shared.statements).read(name, filter));
+        .await(
+            new SystemTables(router, principal, shared.statements)
+                .read(name, filter, table -> scan(table, Planner.probe(table))));
   }
 
   @Override

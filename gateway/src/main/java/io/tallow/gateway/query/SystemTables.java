@@ -11,10 +11,12 @@ import io.tallow.gateway.query.ClusterTraffic.Moment;
 import io.tallow.gateway.query.ClusterTraffic.Rates;
 import io.tallow.gateway.query.RollupStates.RollupState;
 import io.tallow.gateway.query.TableSizes.TableSize;
+import io.tallow.gateway.query.TimeLimits.Limits;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ListingFilter;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.ResultColumn;
@@ -124,9 +126,14 @@ final class SystemTables {
           new Field<>("bytes", BIGINT, TableSize::bytes),
           new Field<>("unflushed_bytes", BIGINT, TableSize::unflushedBytes),
           new Field<>("series", BIGINT, TableSize::series),
-          new Field<>("auto_create", BOOLEAN, TableSize::autoCreate),
-          new Field<>("closed_before", TIMESTAMP, TableSize::closedBefore),
-          new Field<>("closed_after", TIMESTAMP, TableSize::closedAfter));
+          new Field<>("auto_create", BOOLEAN, TableSize::autoCreate));
+
+  private static final List<Field<Limits>> TIME_LIMITS =
+      List.of(
+          new Field<>("database", TEXT, Limits::database),
+          new Field<>("table_name", TEXT, Limits::table),
+          new Field<>("closed_before", TIMESTAMP, Limits::closedBefore),
+          new Field<>("closed_after", TIMESTAMP, Limits::closedAfter));
 
   private static final List<Field<RollupState>> ROLLUPS =
       List.of(
@@ -207,7 +214,9 @@ final class SystemTables {
     reports = new VisibleReports(router, principal);
   }
 
-  CompletableFuture<SystemTable> read(String name, ListingFilter filter) {
+  /** {@code confirmation} has a region confirm a table's version. */
+  CompletableFuture<SystemTable> read(
+      String name, ListingFilter filter, Function<TableSchema, CompletableFuture<?>> confirmation) {
     return switch (name) {
       case "nodes" -> reports.nodes().thenApply(rows -> tabulate(NODES, rows));
       case "regions" -> reports.regions(filter).thenApply(rows -> tabulate(REGIONS, rows));
@@ -233,6 +242,10 @@ final class SystemTables {
           new TableSizes(router, principal, filter)
               .read()
               .thenApply(rows -> tabulate(TABLES, rows));
+      case "time_limits" ->
+          new TimeLimits(router, principal, filter, confirmation)
+              .read()
+              .thenApply(rows -> tabulate(TIME_LIMITS, rows));
       case "rollups" ->
           new RollupStates(router, principal).read().thenApply(rows -> tabulate(ROLLUPS, rows));
       case "traffic" ->
@@ -246,7 +259,7 @@ final class SystemTables {
                   "system."
                       + name
                       + " does not exist; there are nodes, regions, region_counts,"
-                      + " tables, alerts, procedures, locks,"
+                      + " tables, time_limits, alerts, procedures, locks,"
                       + " session_locks, changes, rollups, dropped_tables, archive, failovers, queries, traffic and tenants"));
     };
   }

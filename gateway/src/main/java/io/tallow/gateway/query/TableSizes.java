@@ -4,11 +4,7 @@ import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
-import io.tallow.model.Database;
 import io.tallow.model.ListingFilter;
-import io.tallow.model.Rollup;
-import io.tallow.model.TableSchema;
-import io.tallow.model.scan.ViewExpiry;
 import io.tallow.sql.api.Backend.Access;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Route;
@@ -37,9 +33,7 @@ final class TableSizes {
       @Nullable Long bytes,
       @Nullable Long unflushedBytes,
       @Nullable Long series,
-      boolean autoCreate,
-      @Nullable Long closedBefore,
-      @Nullable Long closedAfter) {}
+      boolean autoCreate) {}
 
   private record Owned(long regionId, long epoch) {}
 
@@ -117,25 +111,9 @@ final class TableSizes {
                 sum(table, size -> size.storedBytes() + size.unflushedBytes()),
                 sum(table, Size::unflushedBytes),
                 sum(table, Size::series),
-                database.database().options().autoCreate(),
-                closedBefore(table.schema()),
-                closedAfter(database.database().options())))
+                database.database().options().autoCreate()))
         .sorted(Comparator.comparing(TableSize::table))
         .toList();
-  }
-
-  private @Nullable Long closedBefore(TableSchema table) {
-    long before = Long.MIN_VALUE;
-    for (Rollup view : table.allRollups()) {
-      long missed = new ViewExpiry(table, view).missesBefore(router.expiryNanos());
-      before = Math.max(before, Math.max(table.expiredBefore(), missed));
-    }
-    return before == Long.MIN_VALUE ? null : before;
-  }
-
-  private @Nullable Long closedAfter(Database.Options options) {
-    long latest = options.latestTime(router.presentNanos());
-    return latest == Long.MAX_VALUE ? null : latest;
   }
 
   private @Nullable Long sum(TableView table, Function<Size, @Nullable Long> figure) {

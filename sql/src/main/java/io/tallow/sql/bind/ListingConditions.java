@@ -30,7 +30,7 @@ record ListingConditions(
 
   private static final int LONGEST_VALUE = 256;
   private static final Pattern SHORTEST_NUMBER = Pattern.compile("[1-9][0-9]{0,17}");
-  private static final Set<String> TABLES = Set.of("regions", "tables");
+  private static final Set<String> TABLES = Set.of("regions", "tables", "time_limits");
   private static final Set<String> TEXT_COLUMNS = Set.of("database", "table_name", "node", "state");
   private static final String NUMBER_COLUMN = "region_id";
 

@@ -168,6 +168,12 @@ public sealed interface Operation {
     public CancelHandOver(long number) {
       this(number, false);
     }
+
+    /** The client gave no number. A gateway looks it up at each try, and may find a later one. */
+    @Override
+    public String keyText() {
+      return number == 0 ? Operation.super.keyText() : new CancelHandOver(0, force).keyText();
+    }
   }
 
   /** Removes a history's claim, so that the cluster which archives to that folder may prune it. */

@@ -26,7 +26,7 @@ class OperationKeysTest {
                 new Operation.StartArchive("/f"),
                 new Operation.StopArchive(),
                 new Operation.HandOver(),
-                new Operation.CancelHandOver(3),
+                new Operation.CancelHandOver(0),
                 new Operation.ForgetHistory("/f", "h")))
         .map(Operation::keyText)
         .containsExactly(
@@ -43,8 +43,15 @@ class OperationKeysTest {
             "StartArchive[folder=/f, keepMillis=1209600000]",
             "StopArchive[]",
             "HandOver[]",
-            "CancelHandOver[number=3]",
+            "CancelHandOver[number=0]",
             "ForgetHistory[folder=/f, history=h]");
+  }
+
+  /** The gateway looks the number up at each try, so a repeat can find another. */
+  @Test
+  void aCancellationIsOneRequestWhateverHandOverItFinds() {
+    assertThat(new Operation.CancelHandOver(3).keyText())
+        .isEqualTo(new Operation.CancelHandOver(0).keyText());
   }
 
   @Test

@@ -90,6 +90,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A delete made a merged row a duplicate](a-delete-made-a-merged-row-a-duplicate.md) (`LocksTest`)
 - [A DELETE of all rows counted too few](a-delete-of-all-rows-counted-too-few.md) (`EmptyingTest`)
 - [A DELETE of all rows in a block was final](a-delete-of-all-rows-in-a-block-is-final.md) (`EmptiedInBlockTest`)
+- [Frequent reloads fill the catalog](frequent-reloads-fill-the-catalog.md) (`CatalogSizeTest`)
 - [A DELETE read two states of a table](a-delete-read-two-states-of-a-table.md) (`HalfSettledTest`)
 - [A DELETE that ignored its cancel](a-delete-that-ignored-its-cancel.md) (`OneOutcomeTest`)
 - [A DELETE through an ambiguous name](a-delete-through-an-ambiguous-name.md) (`StatedMeaningTest`)
@@ -394,6 +395,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 ## Import and export
 
 - [Parquet failed with a `noexec` temporary folder](parquet-failed-with-a-noexec-temporary-folder.md) (`NativeCodeTest`)
+- [An import needed the coordinators](an-import-needed-the-coordinators.md) (`ImportWithoutCoordinatorsTest`, `LaggingGatewayTest`)
 - [An import passed its check, and stopped at a closed time](an-import-stopped-at-a-closed-time.md) (`DeclaredTablesTest`)
 - [A day that was taken for a field](a-day-that-was-taken-for-a-field.md) (`TimeWeightedTest`)
 - [A million series at one moment could not be exported](a-million-series-could-not-be-exported.md) (`ImportExportTest`)
@@ -738,7 +740,9 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Upgrades
 
+- [Images failed in a path with a space](images-failed-in-a-path-with-a-space.md) (`WarmStartTest`, `TraineeTest`)
 - [Images were not used after an upgrade](images-were-not-used-after-an-upgrade.md) (`UpgradedHostTest`)
+- [A repeated cancellation of a hand-over ran again](a-repeated-cancellation-ran-again.md) (`OperationKeysTest`)
 - [An operation's idempotency key changed with the release](a-key-changed-with-the-release.md) (`OperationKeysTest`)
 - [A backup was shared before version 4](a-backup-was-shared-before-version-4.md) (`CopiedBackupTest`, `RebootedCoordinatorsTest`)
 - [A lost region barred an upgrade](a-lost-region-barred-an-upgrade.md) (`ClusterFolderTest`)

@@ -40,6 +40,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The catalog is bounded in bytes, and travels in pages. */
 final class CatalogSizeTest {
@@ -90,6 +91,20 @@ final class CatalogSizeTest {
     assertThat(client.decide(GREEDY, wayOut).error()).isEmpty();
     stage.world.runFor(Duration.ofSeconds(1));
     assertThat(client.decide(GREEDY, "TRUNCATE t").error()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("each commit keeps a copy for UNDROP, and the catalog has no room for more")
+  void reloadsInTransactionsAreNeverRefused() {
+    join(Role.GATEWAY, 2 << 20);
+    var client = new TextClient(stage.world, stage.cluster);
+    client.untilDecided(() -> client.write(GREEDY, "u,farm=a n=1i 1"));
+    client.decide(GREEDY, "CREATE TABLE t (k INT PRIMARY KEY)");
+
+    String reload = "BEGIN; DELETE FROM t; INSERT INTO t VALUES (1); COMMIT";
+    for (int count = 0; count < 200; count++) {
+      assertThat(client.decide(GREEDY, reload).error()).as("reload " + count).isEmpty();
+    }
   }
 
   @Test

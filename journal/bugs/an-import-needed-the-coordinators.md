@@ -7,7 +7,7 @@
 **Fix.** The limits are now in `system.time_limits`. A change of `max_future` or of a view gives the table a new version, so for one named table a region confirms the answer, as it does for `SHOW CREATE TABLE`.
 No region can confirm `auto_create`, so the import again reads that only when it must add a column, which needs the leader anyway.
 
-**The same mistake elsewhere.** An import of line protocol asked by `SHOW TABLES` whether its database exists, and so took 67 s, in 0.6.0 too. It now asks by an empty write.
+**The same mistake elsewhere.** An import of line protocol asked by `SHOW TABLES` whether its database exists, and so took 67 s, in 0.6.0 too. After a 503 it now asks by an empty write.
 
 | Not chosen | Why |
 |---|---|

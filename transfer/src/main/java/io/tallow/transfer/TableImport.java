@@ -121,12 +121,15 @@ record TableImport(TallowClient client, String database, String table, Progress 
     return !ttl.isZero() || limits.closesTimes();
   }
 
-  /**
-   * Asks first, because a token that may write to a database may not create it. It asks by an empty
-   * write, since a listing would need the coordinators.
-   */
+  /** Asks first, because a token that may write to a database may not create it. */
   static void createDatabaseIfMissing(TallowClient client, String database) throws IOException {
-    if (TallowClient.retrying(() -> client.write(database, "")).status() == 404) {
+    Reply reply =
+        TallowClient.retrying(() -> {
+          Reply listing = client.sql(database, "SHOW TABLES");
+          // A listing needs the coordinators, and an empty write to a known database does not.
+          return listing.retryable() ? client.write(database, "") : listing;
+        });
+    if (reply.status() == 404) {
       client.execute(null, "CREATE DATABASE IF NOT EXISTS " + Sql.name(database));
     }
   }

@@ -469,6 +469,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A hung folder held the memory for all copies](a-hung-folder-held-the-memory-for-copies.md) (`S3BackupTest`, `CopyMemoryTest`)
 - [A hung share stopped a coordinator](a-hung-share-stopped-a-coordinator.md) (`HungFolderTest`)
 - [A restore dropped a view's expired buckets unasked](a-restore-dropped-expired-buckets-unasked.md) (`WholeBackupTest`)
+- [A restore from a silent bucket answered 500](a-restore-from-a-silent-bucket-answered-500.md) (`SilentFolderTest`)
 - [A restore stopped every leader](a-restore-stopped-every-leader.md) (`UpgradeTest`)
 - [A restore took another cluster's history](a-restore-took-another-clusters-history.md) (`ArchiveTest`)
 - [A woken leader overwrote a backup's header](a-woken-leader-overwrote-a-header.md) (`FirstWriteTest`)

@@ -5,11 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.state.Node;
 import io.tallow.disk.backup.ArchiveFolder;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.Feature;
 import io.tallow.wire.ArchiveState;
 import io.tallow.wire.Archived;
 import io.tallow.wire.ArchivistRequest;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.Codec;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
@@ -44,10 +46,28 @@ public record ArchiveCalls(Context context) {
     return Stream.concat(followers, Stream.of(self)).toList();
   }
 
+  /**
+   * No step asks again here, so the operator is told to. Steps keep the bare {@link CallFailure},
+   * since {@link FolderPatience} would otherwise end the read of a large catalog.
+   */
   public CompletableFuture<Archived.Found> describe(String folder, Archived.Wish wish) {
     return source(folder, wish)
         .thenApply(
-            found -> new Archived.Found(requireNonNull(found.point()), found.header().names()));
+            found -> new Archived.Found(requireNonNull(found.point()), found.header().names()))
+        .exceptionally(failure -> {
+          throw TallowException.unwrap(failure) instanceof CallFailure call
+              ? unanswered(folder, call)
+              : TallowException.of(failure);
+        });
+  }
+
+  private static TallowException unanswered(String folder, CallFailure call) {
+    String reason =
+        call.kind() == CallFailure.Kind.TIMED_OUT
+            ? "it was not read within " + LIMIT.toSeconds() + " s"
+            : "the coordinator that reads it is out of reach";
+    return new TallowException(
+        ErrorCode.UNAVAILABLE, "backup folder " + folder + ": " + reason + "; try again");
   }
 
   CompletableFuture<RestoreSource> source(String folder, Archived.Wish wish) {

@@ -1,0 +1,38 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.AdminRequest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator is told when an archive's folder stops answering. */
+final class SilentFolderTest extends SqlStage {
+  @TempDir Path root;
+
+  @Test
+  void theSearchThatBeginsARestoreNamesTheFolderAndCanBeTriedAgain() {
+    var archive = StageArchive.start(stage, root);
+    archive.stop();
+    var search = new AdminRequest.FindCheckpoint(root.toString(), archive.latest());
+    var answers = new CompletableFuture<Void>();
+    stage.cluster.machines().forEach(each -> each.holdOutsideUntil(answers));
+
+    var failed = new CompletableFuture<Throwable>();
+    stage.cluster.onAnyGateway(router ->
+        router
+            .ask(search, Duration.ofMinutes(1))
+            .whenComplete((_, failure) -> failed.complete(failure)));
+    TallowException error = TallowException.of(stage.await(failed));
+
+    assertThat(error).hasMessageContainingAll(root.toString(), "try again");
+    assertThat(error.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    answers.complete(null);
+    assertThat(stage.await(stage.ask(search)).point().history()).isEqualTo(archive.history());
+  }
+}

@@ -489,6 +489,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A failed cancellation still counted](a-failed-cancellation-still-counted.md) (`HandOverTest`)
 - [A restore missed a cancellation by 0.6.0](a-restore-missed-a-cancellation-by-0-6-0.md) (`HandOverTest`, `S3ArchiveTest`)
 - [A running restore missed a cancellation](a-running-restore-missed-a-cancellation.md) (`HandOverTest`)
+- [A forced cancellation gave up its record at the first error](a-forced-cancellation-gave-up-its-record.md) (`HandOverTest`)
 - [A forced cancellation after a rehearsal left no trace](a-forced-cancellation-left-no-trace.md) (`HandOverTest`)
 - [A hand-over from 0.6.0 was refused](a-hand-over-from-0-6-0-was-refused.md) (`EarlierArchiveTest`, `HandOverTest`)
 - [The keys of a dropped database stayed behind](the-keys-of-a-dropped-database-stayed-behind.md) (`HandOverTest`)

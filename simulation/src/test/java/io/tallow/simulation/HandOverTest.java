@@ -395,6 +395,28 @@ final class HandOverTest extends SqlStage {
   }
 
   @Test
+  void aForcedCancellationIsRecordedAfterAPassingError() {
+    assertThat(restoreAfterForcingThrough(Duration.ofSeconds(3))).contains("was cancelled");
+  }
+
+  @Test
+  @ExpectedToFail("the old site serves without the record, and only its next round shows that")
+  void aForcedCancellationStopsARestoreDespiteALongOutage() {
+    assertThat(restoreAfterForcingThrough(Duration.ofSeconds(20))).contains("was cancelled");
+  }
+
+  /** Gives the failure of a restore that ends before the old site's next round. */
+  private String restoreAfterForcingThrough(Duration outage) {
+    begin();
+    Wish named = handOver();
+    failUploads(stage, "/claims/", new IOException("503: SlowDown"));
+    stage.world.schedule(outage, () -> stage.leader().reachOutsideBy(work -> work));
+    assertThat(stage.run(new Operation.CancelHandOver(number(), true)).failure()).isNull();
+    return new StageArchive(new Stage(2), archive.folder())
+        .tryRestore(DATABASE, DATABASE, named, Ttl.KEEP);
+  }
+
+  @Test
   void aForcedCancellationIsRecordedToo() {
     begin();
     Wish named = handOver();

@@ -7,10 +7,13 @@ import io.tallow.disk.backup.ArchiveFolder;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Done;
+import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files in an archive that say how a hand-over ended (S30). Each site writes its own outcome
@@ -25,8 +28,12 @@ import java.util.concurrent.CompletableFuture;
  * failed.
  */
 record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
+  private static final Logger LOG = LoggerFactory.getLogger(HandOverOutcome.class);
+
   /** For each file. Writes are refused meanwhile. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
   private static final String TAKEN = "taken";
   private static final String CANCELLED = "cancelled";
@@ -45,10 +52,15 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
 
   /** Fails unless the old site may serve again. */
   CompletableFuture<Done> cancel(int attempt, boolean force) {
-    return inTime(folder.requireAnyHistory())
-        .thenCompose(_ -> cancelFrom(1, attempt, force))
+    long retryUntil = folder.files().loop().nanoTime() + (force ? PATIENCE.toNanos() : 0);
+    return recordCancellation(attempt, force, retryUntil)
         .handle((isOwn, failure) -> {
           if (force) {
+            if (failure != null) {
+              LOG.warn(
+                  "The forced cancellation is not recorded, so stop any restore of this hand-over: {}",
+                  TallowException.of(failure).getMessage());
+            }
             return Done.DONE;
           } else if (failure != null) {
             throw new TallowException(
@@ -63,6 +75,19 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
           }
           return Done.DONE;
         });
+  }
+
+  /** A forced try goes on without its record, so a passing error must not cost that. */
+  private CompletableFuture<Boolean> recordCancellation(
+      int attempt, boolean force, long retryUntil) {
+    Loop loop = folder.files().loop();
+    return inTime(folder.requireAnyHistory())
+        .thenCompose(_ -> cancelFrom(1, attempt, force))
+        .exceptionallyCompose(failure ->
+            loop.nanoTime() - retryUntil < 0
+                ? loop.sleep(RETRY_PAUSE)
+                    .thenCompose(_ -> recordCancellation(attempt, force, retryUntil))
+                : CompletableFuture.failedFuture(failure));
   }
 
   /** It reads on past its own file, which a deposed leader may have written long ago. */

@@ -6,8 +6,9 @@
 
 **Cause.** The scan of such an aggregate has no end, since it needs each series' next sample. The second look took that for a read of later rows, and so took the window for a baseline.
 
-**Fix.** A scan that weighs a range counts as ending with that range.
+**A fix that we undid.** A scan that weighs a range was counted as ending with that range, and cool rows then ended the alarm in 5 s. The next outside test showed true alarms resolving without any new row.
+The second look moves the window's end, and `locf` and `duration_where` carry the last sample over the added time, so the total changes by time alone. A late resolution is better than a false one, so **the bug is open.**
 
-**Still held.** If the gateway does the weighing, as over a join or a subquery that groups, the search for the next sample is a plain scan, which still counts as a read of later rows. The survey could skip that search, but its result would then change. A later stage might scan nothing, and a true baseline would move. That was not built.
+Moving the end only as far as the newest row may be safe. We have not tried it. It would not help where the gateway does the weighing, as over a join: there the search for the next sample is a plain scan.
 
-**Tests.** `HeldAlarmsTest.coolRowsEndATimeWeightedAlarmThatEndsEarly` and `aTimeWeightedBaselineKeepsItsEnd`. `coolRowsEndAnAlarmThatWeighsASubqueryAndEndsEarly` is expected to fail.
+**Tests.** `HeldAlarmsTest.aCarriedValueDoesNotEndAnAlarmWhoseRowsAreWithheld` failed with that fix. `coolRowsEndATimeWeightedAlarmThatEndsEarly` and `coolRowsEndAnAlarmThatWeighsASubqueryAndEndsEarly` are expected to fail.

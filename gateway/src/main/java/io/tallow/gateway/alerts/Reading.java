@@ -61,20 +61,13 @@ final class Reading implements ScanWatcher {
     // A scan that only confirms a table's version reads no time.
     if (plan.minTime() <= plan.maxTime() && (plan.maxTime() > 0 || !table.hasTime())) {
       // The rows of a table without a time say how things are at present.
-      ends.noteScan(table.hasTime() ? endOf(plan) : now);
+      ends.noteScan(table.hasTime() ? plan.maxTime() : now);
     }
     mayLackExpiredRows |=
         table.ttlNanos() > 0
             && (plan.minTime() == Long.MIN_VALUE
                 ? table.ttlNanos() < SHORT_TTL_NANOS
                 : plan.minTime() < router.checkedWallNanos() - table.ttlNanos());
-  }
-
-  /** A time-weighted aggregate reads past its range only for the value at that range's end. */
-  private static long endOf(ScanPlan plan) {
-    return plan.output() instanceof ScanPlan.WholeSeries work && work.weighing() != null
-        ? Math.min(plan.maxTime(), work.weighing().last())
-        : plan.maxTime();
   }
 
   @Override

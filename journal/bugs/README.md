@@ -577,6 +577,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A drain that left the only copy behind](a-drain-that-left-the-only-copy-behind.md) (`LastCopyTest`)
 - [A drained disk held the only copy](a-drained-disk-held-the-only-copy.md) (`LastCopyTest`)
 - [A compaction that ran out of disk kept it full](a-failed-compaction-kept-the-disk-full.md) (`StorageNodeTest`)
+- [A full disk was called failed](a-full-disk-was-called-failed.md) (`FullDisksTest`)
 - [A full disk was no spare for a failover](a-full-disk-was-no-spare.md) (`FullDisksTest`, `ReserveTest`)
 - [A long log did not fit a full disk](a-long-log-did-not-fit-a-full-disk.md) (`FullDisksTest`, `LogSealTest`)
 - [A log sealed away on silence](a-log-sealed-away-on-silence.md) (`LastCopyTest`, `LogSealTest`)

@@ -208,21 +208,24 @@ final class FullDisksTest {
     run("DROP TABLE big PURGE");
   }
 
-  @Test
-  void aFailoverThatWaitsForRoomNamesTheFullDiskAndEndsOnceItHasSome() {
+  /** Writes to a disk without any room fail as those to a broken one do. */
+  @ParameterizedTest
+  @CsvSource({"1, is full", "1000000000000, has failed"})
+  void aFailoverThatWaitsForRoomNamesTheFullDiskAndEndsOnceItHasSome(long free, String fault) {
     List<Machine> full =
         loseAnOwnerAndOneOfTwoRoomyDisks(disk -> {
-          disk.volume().setFreeBytes(1);
+          disk.volume().setFreeBytes(free);
           disk.volume()
               .beforeEachSync(() -> {
                 throw new IOException("Input/output error");
               });
         });
 
+    String cause = ".*no copy on disk-\\d: the disk " + fault + ".*";
     assertThat(stage.await(stage.ask(new AdminRequest.ListProcedures(null, 100))).procedures())
-        .anyMatch(procedure -> procedure.toString().matches(".*disk-\\d: .*(is full|failed).*"));
+        .anyMatch(procedure -> procedure.toString().matches(cause));
     assertThat(stage.await(stage.ask(new AdminRequest.ListNodes())).nodes())
-        .anyMatch(node -> node.toString().matches(".*its failover waits for .*no copy on disk.*"));
+        .anyMatch(node -> node.toString().matches(".*its failover waits for " + cause));
     full.forEach(disk -> disk.volume().beforeEachSync(() -> {}));
     full.forEach(disk -> disk.volume().setFreeBytes(FULL));
     assertThat(client.decide(DATABASE, "SELECT count(*) FROM big").error()).isEmpty();

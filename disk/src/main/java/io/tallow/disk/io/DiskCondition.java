@@ -216,7 +216,7 @@ public final class DiskCondition {
   private void claim(int bytes, long floor) {
     if (failing || freeBytes < floor) {
       throw new TallowException(
-          ErrorCode.UNAVAILABLE, failing ? "the disk has failed" : "the disk is full");
+          ErrorCode.UNAVAILABLE, isBroken() ? "the disk has failed" : "the disk is full");
     }
     freeBytes -= bytes;
   }

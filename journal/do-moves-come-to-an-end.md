@@ -13,4 +13,7 @@
 
 Failovers and returns count as moves here, and are about a fifth of the regions. Two longer runs of 160 hosts made 31 and 15 moves between their 5th and 52nd minute.
 
-**What this does not show.** The paper hosts never lose their cores, which sent real regions away all through that run. The test also passes with either of the two rules above removed, so it guards the result and not those rules. `BalancingTest` has a case for the first.
+**What this does not show.** The paper hosts never lose their cores, which sent real regions away all through that run.
+
+**Planted faults.** That case passes with either of the two rules above removed, so each rule has a case of its own. If gathering may make a share above the average, one tenant that fills 100 hosts is still moving after 36 minutes.
+If levelling may give any tenant another node, 20 new hosts take one past its limit.

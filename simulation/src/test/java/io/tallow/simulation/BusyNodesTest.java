@@ -164,7 +164,7 @@ final class BusyNodesTest {
 
     Returns returns = returnsToASlowNode(stage);
 
-    assertThat(returns.mostAtOnce()).isGreaterThan(1);
+    assertThat(returns.mostAtOnce()).isBetween(2, returns.regions() / 4);
     assertThat(returns.openedAfresh()).isZero();
     assertThat(returns.longestOpening()).isLessThanOrEqualTo(oneAtATime.longestOpening());
   }
@@ -210,6 +210,10 @@ final class BusyNodesTest {
         () -> {
           long now = stage.world.nanoTime();
           var opening = stage.state().regions().opening();
+          int opened = stage.regionsOn(name) - opening.size();
+          assertThat(opening.size() - 1)
+              .as("further openings at once, each of which an earlier opening must have earned")
+              .isLessThanOrEqualTo(opened);
           mostAtOnce[0] = Math.max(mostAtOnce[0], opening.size());
           for (Region region : opening) {
             long since = openingSince.computeIfAbsent(region.id(), _ -> now);

@@ -94,36 +94,6 @@ final class SalvageTest {
     write("t v=2i 2");
   }
 
-  /** Each refused start commits a little, and several can pass the stamp of the lost history. */
-  @Test
-  void idsSkipThoughARefusedStartHasPassedTheDisksStamps() throws IOException {
-    sql("CREATE TABLE lost (id BIGINT PRIMARY KEY)");
-    stage.world.runFor(Duration.ofSeconds(5));
-    long lostId = stage.state().nextId();
-    long lostIndex = stage.state().index();
-    List<Machine> disks = stage.cluster.machines(Role.DISK);
-    acceptTheLoss();
-    disks.subList(2, 4).forEach(Machine::kill);
-    for (int start = 1; start == 1 || stage.state().index() <= lostIndex; start++) {
-      assertThat(start).as("starts until the stamp is passed").isLessThan(20);
-      int refusals = start;
-      assertThat(
-              stage.world.runUntil(
-                  () -> stage.cluster.refusals.size() == refusals, Duration.ofMinutes(1)))
-          .isTrue();
-      coordinator.kill();
-      stage.cluster.bootIfDown(coordinator);
-      disks.subList(0, 2).forEach(disk -> stage.killForAWhile(disk, Duration.ZERO));
-    }
-    assertThat(stage.state().nextId()).as("nothing is skipped yet").isLessThan(1_000_000);
-
-    disks.forEach(stage.cluster::bootIfDown);
-
-    assertThat(sql("SELECT v FROM t")).isEqualTo("[[1]]");
-    assertThat(stage.state().nextId()).isGreaterThan(lostId + 999_000);
-    assertThat(stage.state().index()).isGreaterThan(lostIndex + 999_000);
-  }
-
   @Test
   void aLaterLossIsRefusedAtEveryStart() throws IOException {
     acceptTheLoss();

@@ -226,6 +226,28 @@ class RatisConsensusTest {
     }
   }
 
+  /** A long absence takes an hour here, so only the early pact lets the two go on. */
+  @ParameterizedTest(name = "the leader stops: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMemberRestartsSoonAfterAnotherHasStopped(boolean leaderStops) throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      group.addWitnesses(4);
+      List<String> words = new ArrayList<>(group.commit("word", 5));
+      Node leader = group.settle();
+      Node absent = leaderStops ? leader : group.followersOf(leader).getFirst();
+      List<Node> pair = group.followersOf(absent);
+      absent.stop();
+      await(() -> pair.stream().allMatch(Node::vouches));
+
+      Node restarted = group.settle();
+      restarted.stop();
+      restarted.start();
+
+      words.addAll(group.commit("after", 1));
+      await(() -> restarted.words.equals(words));
+    }
+  }
+
   @Test
   @ExpectedToFail(
       value = "a member cannot know that its disk is current",

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which inequality of an as-of join decides, where one of its times is a constant. */
 class AsOfBoundsTest {
@@ -66,7 +65,6 @@ class AsOfBoundsTest {
           FARMS ASOF JOIN fleet p ON power <= (SELECT 2.5) @ 2
           FARMS ASOF JOIN fleet p ON p.time <= (SELECT now()) AND power <= length(v.farm) AND p.time >= since @ 3
           FARMS ASOF JOIN fleet p ON p.time <= (SELECT checked) @ 3
-          FARMS ASOF JOIN fleet p ON p.time >= (SELECT min(time) FROM fleet) AND power <= length(v.farm) @ 1
           FARMS ASOF JOIN fleet p ON p.time <= (SELECT now()) AND power <= length(v.farm) @ 3
           FARMS ASOF JOIN fleet p ON p.time <= (SELECT now()) AND power >= length(v.farm) - 4 @ 3
           FARMS ASOF JOIN fleet p ON p.time <= (SELECT now()) AND power > (SELECT 0) @ 3
@@ -106,16 +104,23 @@ class AsOfBoundsTest {
         "3");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "release 0.6.0 gives both answers, and either may be the one that is meant",
-      withExceptions = AssertionError.class)
-  void aConstantTimeCountsAlikeHoweverItIsJoined() {
-    String query =
-        "SELECT power FROM %s %%s JOIN (SELECT now() - INTERVAL '9 days' AS c) t ON true"
-                .formatted(FARMS)
-            + " ASOF JOIN fleet p ON p.time >= c AND power <= length(v.farm) / 2";
-    assertThat(client.run(query.formatted("LEFT"))).isEqualTo(client.run(query.formatted("INNER")));
+  /** A column that is written out filters, as a literal does. No other gives a second answer. */
+  @ParameterizedTest
+  @ValueSource(strings = {"p.time >= c - INTERVAL '9 days'", "p.time <= c"})
+  void aConstantTimeOfTheLeftSideNeverDecidesInPlaceOfTheRow(String time) {
+    String number = "power <= length(v.farm) / 2";
+    String first = " ASOF JOIN fleet p ON " + time + " AND " + number;
+    theNearestRowIsFound("FARMS JOIN (SELECT now() AS c) t ON true" + first, "2");
+    for (String left :
+        List.of(
+            "FARMS LEFT JOIN (SELECT now() AS c) t ON true",
+            "(SELECT DISTINCT *, now() AS c FROM FARMS) v",
+            "(SELECT *, (SELECT now()) AS c FROM FARMS) v",
+            "(SELECT *, now() AS c FROM FARMS UNION SELECT *, now() FROM FARMS) v")) {
+      assertThat(client.failure("SELECT power FROM " + left.replace("FARMS", FARMS) + first))
+          .hasMessageContaining("which constant");
+      theNearestRowIsFound(left + " ASOF JOIN fleet p ON " + number + " AND " + time, "2");
+    }
   }
 
   /** Each filter stands in each place of each join, with each spelling of its constant. */
@@ -162,13 +167,16 @@ class AsOfBoundsTest {
                     .formatted(left, String.join(" AND ", on))
                     .replace("FARMS", FARMS)
                     .replaceAll("VALUE\\b", value);
-            // Written first, a start decides before a number, and keeps a constant end from doing
-            // so.
-            boolean looksForward =
+            // Written first, a start may be meant to decide, or to make a range with a constant end.
+            boolean couldDecide =
                 place == 0
                     && filter.contains("time")
                     && (join.contains("time") ? join.contains("now()") : !isWrittenOut);
-            assertThat(client.run(query)).as(query).containsExactly(looksForward ? "1" : power);
+            if (couldDecide) {
+              assertThat(client.failure(query)).as(query).hasMessageContaining("which constant");
+            } else {
+              assertThat(client.run(query)).as(query).containsExactly(power);
+            }
           }
         }));
   }
@@ -177,7 +185,10 @@ class AsOfBoundsTest {
   @ValueSource(
       strings = {
         "power > (SELECT 0) AND p.time >= (SELECT min(time) FROM fleet)",
-        "power > (SELECT 0) AND p.time <= (SELECT now())"
+        "power > (SELECT 0) AND p.time <= (SELECT now())",
+        "p.time >= (SELECT min(time) FROM fleet) AND power <= length(v.farm)",
+        "p.time >= '2020-01-01' AND p.time < now() AND p.time >= since",
+        "p.time BETWEEN '2020-01-01' AND '2100-01-01' AND p.time <= now() AND p.time >= since"
       })
   void aJoinIsRefusedIfEitherInequalityCouldBeTheFilter(String on) {
     assertThat(client.failure("SELECT power FROM %s ASOF JOIN fleet p ON %s".formatted(FARMS, on)))

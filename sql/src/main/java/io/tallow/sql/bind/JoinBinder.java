@@ -33,6 +33,9 @@ final class JoinBinder {
   private final Clause clause;
   private final List<Expression> conditions = new ArrayList<>();
 
+  /** The places among the conditions at which an as-of join has the end of a BETWEEN. */
+  private final Set<Integer> endsOfBetween = new HashSet<>();
+
   JoinBinder(Scope scope, From.Join written, Relation left, Relation right) {
     From.JoinKind kind = written.kind();
     boolean keepsRight = kind == From.JoinKind.RIGHT || kind == From.JoinKind.FULL;
@@ -125,6 +128,9 @@ final class JoinBinder {
     if (written.on() != null) {
       Expression on = clause.binder("JOIN/ON").bind(written.on(), ValueType.BOOLEAN, "JOIN/ON");
       conditions.addAll(LaterRows.admit(Expressions.conjuncts(on), clause));
+      if (written.asOf()) {
+        noteBetweens(written.on(), Expressions.conjuncts(on));
+      }
     } else if (written.natural() || !written.using().isEmpty()) {
       joined = both(using(written.natural() ? commonNames() : written.using()));
     }
@@ -192,13 +198,23 @@ final class JoinBinder {
     }
     Node.Join join = outer(Node.Kind.LEFT, left.node(), right.node());
     Comparison bound =
-        new NearestBound(left, right, join, fixedPlaces(), clause.scope()::isOuter).find();
+        new NearestBound(left, right, join, fixedPlaces(), endsOfBetween, clause.scope()::isOuter).find();
     List<RowOrder> order = List.of(new RowOrder(bound.left(), bound.isBelow(), false));
     if (written.kind() == From.JoinKind.LEFT) {
       return join.nearest(order, null);
     }
     Column found = scope.ids().next(ValueType.BOOLEAN);
     return Nodes.where(join.nearest(order, found), List.of(found));
+  }
+
+  private void noteBetweens(Syntax condition, List<Expression> bound) {
+    if (condition instanceof Syntax.Operator both && both.symbol().equals("and")) {
+      if (both.isBetween()) {
+        endsOfBetween.add(bound.indexOf(clause.binder("JOIN/ON").bind(both.operands().getLast())));
+      } else {
+        both.operands().forEach(each -> noteBetweens(each, bound));
+      }
+    }
   }
 
   private List<Name> commonNames() {

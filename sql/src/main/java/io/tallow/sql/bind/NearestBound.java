@@ -2,6 +2,7 @@ package io.tallow.sql.bind;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Operation;
@@ -62,18 +63,22 @@ final class NearestBound {
   private final Predicate<Column> isRight;
   private final List<Expression> conditions = new ArrayList<>();
   private final List<Bound> bounds = new ArrayList<>();
+  private final Set<Integer> endsOfBetween;
 
   /**
    * Takes the join with the subqueries of ON attached to its sides.
    *
    * @param constants the columns that were made of the left side's constants
+   * @param endsOfBetween the positions of the conditions that end a BETWEEN
    */
   NearestBound(
       Relation left,
       Relation right,
       Node.Join join,
       Map<Column, Expression> constants,
+      Set<Integer> endsOfBetween,
       Predicate<Column> isOuter) {
+    this.endsOfBetween = endsOfBetween;
     this.left = left;
     this.join = join;
     ends = new NearerEnd(left, right);
@@ -134,6 +139,11 @@ final class NearestBound {
         return new Comparison(time, each.test.operation(), each.test.right());
       }
     }
+    if (alike(first, bounds).stream()
+        .anyMatch(each -> precedesStarts(each, highest) && !endsOfBetween.contains(each.position))) {
+      // It may close a range that only filters, or be the time to look back from.
+      throw unclear("write the deciding inequality first");
+    }
     Comparison nearest = ends.among(range.stream().map(Bound::test).toList());
     if (conditions.subList(0, first.position).stream()
         .anyMatch(each -> mayBeMeantInstead(each, nearest))) {
@@ -158,13 +168,21 @@ final class NearestBound {
             .filter(each -> each.isOfTime() && Expressions.reads(each.test.right(), _ -> true))
             .toList();
     if (!computed.isEmpty() && leads(computed.getFirst(), first, highest)) {
-      return alike(computed.getFirst(), computed);
+      Bound time = computed.getFirst();
+      if (!first.isOfTime() && !(time.origin == Origin.ELSEWHERE && time.test.isBelow())) {
+        // It would only filter if it were written out, and no spelling may give another answer.
+        throw unclear("write a filter last, or use LATERAL with ORDER BY and LIMIT 1");
+      }
+      return alike(time, computed);
     }
     if (origin != Origin.ROW && !alike(first, highest).equals(highest)) {
-      throw Errors.syntax(
-          "ASOF JOIN cannot tell which constant to be near to; use LATERAL with ORDER BY and LIMIT 1");
+      throw unclear("use LATERAL with ORDER BY and LIMIT 1");
     }
     return highest;
+  }
+
+  private static TallowException unclear(String advice) {
+    return Errors.syntax("ASOF JOIN cannot tell which constant to be near to, if any; " + advice);
   }
 
   /**
@@ -187,12 +205,15 @@ final class NearestBound {
    * It does not if a start is written first, as in a BETWEEN, or if it is from a table's time.
    */
   private boolean endsRange(Bound end, List<Bound> highest) {
+    return precedesStarts(end, highest) && !isLiteralAfterAStart(end);
+  }
+
+  private boolean precedesStarts(Bound end, List<Bound> highest) {
     List<Bound> starts = alike(end, highest);
     return end.isOfTime()
         && end.test.isBelow()
         && !starts.isEmpty()
         && end.position < starts.getFirst().position
-        && !isLiteralAfterAStart(end)
         && starts.stream()
             .allMatch(each ->
                 each.isOfTime() && !each.test.isBelow() && !isFromRowsTime(each.test.right()));

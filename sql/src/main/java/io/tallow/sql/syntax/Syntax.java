@@ -53,6 +53,17 @@ public sealed interface Syntax {
     public static Operator of(String symbol, Syntax... operands) {
       return new Operator(symbol, List.of(operands));
     }
+
+    /** BETWEEN is parsed into two comparisons, which share the one operand that was written. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isBetween() {
+      return symbol.equals("and")
+          && operands.getFirst() instanceof Operator low
+          && operands.getLast() instanceof Operator high
+          && low.symbol.equals(">=")
+          && high.symbol.equals("<=")
+          && low.operands.getFirst() == high.operands.getFirst();
+    }
   }
 
   /**

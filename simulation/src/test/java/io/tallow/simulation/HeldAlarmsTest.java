@@ -146,12 +146,15 @@ class HeldAlarmsTest extends AlertStage {
     assertThat(manager.firing("hot")).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "its search for the next sample looks like a read of later rows",
-      withExceptions = AssertionError.class)
-  void coolRowsEndATimeWeightedAlarmThatEndsEarly() {
-    coolRowsEndAnEarlyWindow("t", "time_weighted_avg(oil, time) > 80");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "time_weighted_avg(oil, time) > 80",
+        "time_weighted_avg(oil, time, 'locf') > 80 AND count(*) > 0",
+        "duration_where(oil < 80, time) < INTERVAL '1 second'"
+      })
+  void coolRowsEndATimeWeightedAlarmThatEndsEarly(String test) {
+    coolRowsEndAnEarlyWindow("t", test);
   }
 
   @Test
@@ -179,18 +182,55 @@ class HeldAlarmsTest extends AlertStage {
     assertThat(manager.firing("hot")).isEmpty();
   }
 
-  @Test
-  void aCarriedValueDoesNotEndAnAlarmWhoseRowsAreWithheld() {
+  /** The owners weigh the first of these, and the gateway the others. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "t WHERE %s GROUP BY 1",
+        "t WHERE %s GROUP BY 1, oil",
+        "(SELECT farm, time, max(oil) AS oil FROM t WHERE %s GROUP BY 1, 2) s GROUP BY 1"
+      })
+  void aCarriedValueDoesNotEndAnAlarmWhoseRowsAreWithheld(String rows) {
     run("INSERT INTO t SELECT 'a', now() - n * INTERVAL '1 s', 90 FROM generate_series(1, 40) n");
     fire(
         """
-        SELECT farm FROM t WHERE time >= now() - INTERVAL '20 s' AND time < now() - INTERVAL '8 s'
-        GROUP BY 1 HAVING avg(oil) > 80
+        SELECT farm FROM %s HAVING avg(oil) > 80
           AND duration_where(oil > 80, time) BETWEEN INTERVAL '5 s' AND INTERVAL '14 s'
-        """);
-    pass(60);
+        """
+            .formatted(
+                rows.formatted(
+                    "time >= now() - INTERVAL '20 s' AND time < now() - INTERVAL '8 s'")));
+    for (int second = 0; second < 60; second++) {
+      oil("b", 10);
+      pass(1);
+    }
     assertThat(resolved).isEmpty();
     assertThat(manager.firing("hot")).hasSize(1);
+  }
+
+  /** Each total is that of the whole window to the nanosecond, and the next row lies far ahead. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "time >= # - INTERVAL '12 s' AND time < #",
+        "time BETWEEN # - INTERVAL '12 s' AND #",
+        "time > # - INTERVAL '12 s' AND # > time",
+        "time >= # - INTERVAL '12 s' AND time + INTERVAL '1 h' < # + INTERVAL '1 h'"
+      })
+  void aTotalStaysAsItWasUntilARowEntersItsWindow(String window) {
+    run("INSERT INTO t SELECT 'a', now() - n * INTERVAL '1 s', 64 FROM generate_series(90, 140) n");
+    oil("a", 64);
+    run(
+        """
+        CREATE ALERT hot EVERY '1 second' AS SELECT farm FROM t WHERE %s GROUP BY 1
+        HAVING count(*) > 0 AND integral(oil, time) = 768
+          AND integral(oil, time, INTERVAL '1 s', 'locf') = 768
+        """
+            .formatted(window.replace("#", "(now() - INTERVAL '90 s')")));
+    pass(3);
+    assertThat(manager.firing("hot")).hasSize(1);
+    pass(60);
+    assertThat(resolved).isEmpty();
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.tallow.gateway.query.ScanWatcher;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.Weighing;
 import io.tallow.sql.api.WindowEnds;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -61,13 +62,24 @@ final class Reading implements ScanWatcher {
     // A scan that only confirms a table's version reads no time.
     if (plan.minTime() <= plan.maxTime() && (plan.maxTime() > 0 || !table.hasTime())) {
       // The rows of a table without a time say how things are at present.
-      ends.noteScan(table.hasTime() ? plan.maxTime() : now);
+      ends.noteScan(table.hasTime() ? endOf(plan) : now);
     }
     mayLackExpiredRows |=
         table.ttlNanos() > 0
             && (plan.minTime() == Long.MIN_VALUE
                 ? table.ttlNanos() < SHORT_TTL_NANOS
                 : plan.minTime() < router.checkedWallNanos() - table.ttlNanos());
+  }
+
+  /**
+   * A time-weighted aggregate reads past its range only for the value at that range's end. With
+   * buckets the end must stay, or time alone would add empty ones.
+   */
+  private static long endOf(ScanPlan plan) {
+    Weighing range = plan.output() instanceof ScanPlan.WholeSeries work ? work.weighing() : null;
+    return range == null || range.bucket() != null
+        ? plan.maxTime()
+        : Math.min(plan.maxTime(), range.last());
   }
 
   @Override

@@ -144,6 +144,12 @@ public final class Weigher {
             : span.lastTime()
                 + Span.covered(of, span.lastTime(), span.lastValue(), until, endValue);
     long last = Math.min(includesEnd && end == until ? end : end - 1, range.last());
+    long to = range.to();
+    if (range.formerEnd() != null && (includesEnd || until > range.last())) {
+      // No sample of the range follows, so more would be added by time alone.
+      to = Math.min(to, range.formerEnd());
+      last = Math.min(last, to - 1);
+    }
     if (last < range.first() || end == Long.MIN_VALUE) {
       return;
     }
@@ -153,7 +159,7 @@ public final class Weigher {
     for (long start = range.nextWanted(Math.max(span.lastTime(), range.from())); start <= last; ) {
       long bucket = bucketOf(Math.max(start, range.first()));
       long edge = range.endOfBucket(bucket);
-      double nanos = Span.distance(start, Math.min(edge, Math.min(end, range.to())));
+      double nanos = Span.distance(start, Math.min(edge, Math.min(end, to)));
       double mean =
           switch (function) {
             case HELD_SPAN -> value;

@@ -1,6 +1,7 @@
 package io.tallow.model.scan;
 
 import io.tallow.model.expression.Expression;
+import io.tallow.model.version.Since;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param now a last value holds no longer than this
  * @param bucket only its width and origin count
  * @param onlyBuckets the ascending starts of the buckets that are wanted, or null for all
+ * @param formerEnd where the range ended before an alert's second look moved it (S31). From there
+ *     on, a series counts only up to its newest sample in the range.
  */
 public record Weighing(
     long from,
@@ -23,9 +26,10 @@ public record Weighing(
     long last,
     long now,
     Expression.@Nullable Bucket bucket,
-    long @Nullable [] onlyBuckets) {
+    long @Nullable [] onlyBuckets,
+    @Since(7) @Nullable Long formerEnd) {
   public Weighing inOnly(long[] buckets) {
-    return new Weighing(from, to, first, last, now, bucket, buckets);
+    return new Weighing(from, to, first, last, now, bucket, buckets, formerEnd);
   }
 
   public boolean contains(long time) {

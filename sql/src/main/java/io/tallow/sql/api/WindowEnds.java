@@ -1,6 +1,8 @@
 package io.tallow.sql.api;
 
+import io.tallow.model.expression.Timestamps;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a query's windows reach to the present, when its {@code now()} lies in the past
@@ -20,6 +22,7 @@ public final class WindowEnds {
   /** An end before this has a later window after it. */
   private long horizon = Long.MIN_VALUE;
 
+  private long latestEnd = Long.MIN_VALUE;
   private boolean isSurvey = true;
   private boolean hasEarlyEnd;
 
@@ -57,9 +60,25 @@ public final class WindowEnds {
       return end >= horizon;
     }
     horizon = Math.clamp(end - ROUNDING_NANOS, horizon, now);
-    boolean isEarly = end < now - ROUNDING_NANOS;
-    hasEarlyEnd |= isEarly;
-    return !isEarly;
+    latestEnd = Math.max(latestEnd, end);
+    hasEarlyEnd |= isEarly(end);
+    return !isEarly(end);
+  }
+
+  private boolean isEarly(long end) {
+    return end < now - ROUNDING_NANOS;
+  }
+
+  /**
+   * Where the window that moves had ended, if that was before {@code now()}. A time-weighted
+   * aggregate carries no value past it, just as it carries none past {@code now()}.
+   */
+  public @Nullable Long formerEnd() {
+    if (isSurvey || !isEarly(latestEnd) || !moves(latestEnd)) {
+      return null;
+    }
+    // A window that ends before some time lasts up to that time.
+    return (latestEnd + 1) % Timestamps.MICROSECOND == 0 ? latestEnd + 1 : latestEnd;
   }
 
   public boolean isSurvey() {

@@ -1,7 +1,5 @@
 package io.tallow.sql.bind;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
@@ -13,6 +11,7 @@ import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a query whose {@code now()} lies in the past see the rows that are dated since then (S31). A
@@ -29,13 +28,21 @@ final class LaterRows {
 
   /** Moves the ends of the windows in a WHERE, an ON or a FILTER along with the clock. */
   static List<Expression> admit(List<Expression> conditions, Clause clause) {
-    Context context = clause.scope().context();
+    Session.Clock clock = pastClock(clause.scope().context());
+    return clock == null ? conditions : new LaterRows(clause, clock).admit(conditions, false);
+  }
+
+  /** Where a window that has moved had ended, if that was before {@code now()}. */
+  static @Nullable Long formerEnd(Context context) {
+    Session.Clock clock = pastClock(context);
+    return clock == null ? null : clock.ends().formerEnd();
+  }
+
+  private static Session.@Nullable Clock pastClock(Context context) {
     // A query that looks back has no template, and a look at the session would spoil one.
-    if (context.conditions() != null || !context.session().looksBack()) {
-      return conditions;
-    }
-    return new LaterRows(clause, requireNonNull(context.session().clock()))
-        .admit(conditions, false);
+    return context.conditions() != null || !context.session().looksBack()
+        ? null
+        : context.session().clock();
   }
 
   private List<Expression> admit(List<Expression> conditions, boolean isNegated) {

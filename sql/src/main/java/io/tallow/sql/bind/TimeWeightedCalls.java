@@ -144,6 +144,7 @@ final class TimeWeightedCalls {
             maxGap(),
             gives,
             arguments.binder().context().startTime(),
+            LaterRows.formerEnd(arguments.binder().context()),
             false,
             arguments.binder().context().traits().endsSeries()));
   }

@@ -5,6 +5,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An aggregate call. All but {@link Collected} skip null inputs. */
@@ -88,6 +89,7 @@ public sealed interface Reduction {
    *
    * @param span says how the value runs between its samples
    * @param maxGap see {@link Aggregate#maxGap}
+   * @param formerEnd see {@link io.tallow.model.scan.Weighing#formerEnd}
    * @param fillsGaps whether buckets without rows are wanted too
    * @param mayEnd whether a stale marker ends a series, which older storage nodes cannot do
    */
@@ -97,6 +99,7 @@ public sealed interface Reduction {
       long maxGap,
       Gives gives,
       long now,
+      @Nullable Long formerEnd,
       boolean fillsGaps,
       boolean mayEnd)
       implements Reduction {
@@ -127,11 +130,17 @@ public sealed interface Reduction {
     }
 
     public TimeWeighted at(long otherNow) {
-      return new TimeWeighted(inputs, span, maxGap, gives, otherNow, fillsGaps, mayEnd);
+      return new TimeWeighted(inputs, span, maxGap, gives, otherNow, formerEnd, fillsGaps, mayEnd);
+    }
+
+    public TimeWeighted shifted(LongUnaryOperator shift) {
+      Long end = formerEnd == null ? null : shift.applyAsLong(formerEnd);
+      return new TimeWeighted(
+          inputs, span, maxGap, gives, shift.applyAsLong(now), end, fillsGaps, mayEnd);
     }
 
     public TimeWeighted fillingGaps() {
-      return new TimeWeighted(inputs, span, maxGap, gives, now, true, mayEnd);
+      return new TimeWeighted(inputs, span, maxGap, gives, now, formerEnd, true, mayEnd);
     }
 
     @Override
@@ -141,7 +150,7 @@ public sealed interface Reduction {
 
     @Override
     public TimeWeighted withInputs(List<Expression> others) {
-      return new TimeWeighted(others, span, maxGap, gives, now, fillsGaps, mayEnd);
+      return new TimeWeighted(others, span, maxGap, gives, now, formerEnd, fillsGaps, mayEnd);
     }
   }
 

@@ -81,7 +81,7 @@ record StoredInstants(ColumnIds ids) {
                 Nodes.map(step, _ -> rows, shown::replace),
                 shown.replace(time),
                 each ->
-                    each.at(kept.of(each.now()))
+                    each.shifted(kept::of)
                         .withInputs(List.of(each.inputs().getFirst(), kept.of(shown.instant))));
         times.replaceAll(shown::replace);
       }

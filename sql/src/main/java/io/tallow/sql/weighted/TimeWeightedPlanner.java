@@ -130,6 +130,7 @@ public final class TimeWeightedPlanner {
         now = Math.min(now, edge.asWritten(end));
       }
     }
+    Long formerEnd = group.first().formerEnd();
     return new Weighing(
         from,
         to,
@@ -137,7 +138,8 @@ public final class TimeWeightedPlanner {
         times.last(),
         now,
         new KeyGrain(group.bucket()).of(group.keys().values()),
-        null);
+        null,
+        formerEnd != null && formerEnd < to ? formerEnd : null);
   }
 
   private Layout weighted() {
@@ -148,7 +150,7 @@ public final class TimeWeightedPlanner {
         weighing.bucket() == null || group.first().fillsGaps()
             ? null
             : sum(Aggregate.Function.MAX, new Column(Weigher.HAS_ROW, ValueType.BOOLEAN));
-    Function<Weighing, Plan> plan = runsOnOwners() ? this::onOwners : this::onGateway;
+    Function<Weighing, Plan> plan = runsOnOwners(weighing) ? this::onOwners : this::onGateway;
     Layout groups =
         new Layout(
             new OldZoneOffsets(planner, group)
@@ -225,9 +227,11 @@ public final class TimeWeightedPlanner {
     return new Expression.Bucket(time, bucket.width(), bucket.origin());
   }
 
-  private boolean runsOnOwners() {
+  private boolean runsOnOwners(Weighing weighing) {
     Node.Table table = Nodes.tableOf(group.input());
     return planner.sendsNewSteps()
+        // Storage nodes learnt of both in one version.
+        && (weighing.formerEnd() == null || group.first().mayEnd())
         && table != null
         && table.time().equals(time)
         && group.series().equals(table.tags())

@@ -302,6 +302,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Other filters decided an as-of join](other-filters-decided-an-as-of-join.md) (`AsOfBoundsTest`)
 - [A BETWEEN turned an as-of join around](a-between-turned-an-as-of-join-around.md) (`AsOfBoundsTest`)
 - [As-of joins that 0.6.0 answered](as-of-joins-that-0-6-0-answered.md) (`AsOfBoundsTest`)
+- [An as-of join's answer hung on a spelling](an-as-of-join-hung-on-a-spelling.md) (`AsOfBoundsTest`)
 - [A filter outranked a total in an as-of join](a-filter-outranked-a-total.md) (`AsOfBoundsTest`)
 
 ## Time-weighted aggregates and filled gaps

@@ -12,6 +12,6 @@
 
 **The refusal that stays.** In `p.wind > (SELECT ...) AND p.time <= (SELECT ...)`, each inequality alone is a join, and each is a mere filter beside a join. The order speaks for the first, and the time for the second. The text is the same for the next step of a power curve that was valid at a date, and for the last reading above a limit, so either answer is wrong for one of them.
 
-**Still open.** A later outside test wrote `p.time >= c AND p.wind <= f.wind`, where the left column `c` is `now() - INTERVAL '9 days'`. The wind decides if `c` is computed in place or cross joined, since the binder then sees a literal. The time decides if `c` comes through a `LEFT JOIN`, a `DISTINCT` or a scalar subquery. Release 0.6.0 gave the same answers in all five spellings that were run. One rule for all is a change of one line, but either rule silently changes some of those answers, so neither was built. `aConstantTimeCountsAlikeHoweverItIsJoined` is expected to fail.
+**Partly taken back.** The answers then [depended on a constant's spelling](an-as-of-join-hung-on-a-spelling.md).
 
 **Tests.** `AsOfBoundsTest.theNearestRowIsFound` and `aFilterByAValueThatDependsOnNoRowChangesNothing`.

@@ -167,7 +167,8 @@ class AsOfBoundsTest {
                     .formatted(left, String.join(" AND ", on))
                     .replace("FARMS", FARMS)
                     .replaceAll("VALUE\\b", value);
-            // Written first, a start may be meant to decide, or to make a range with a constant end.
+            // Written first, a start may be meant to decide, or to make a range with a constant
+            // end.
             boolean couldDecide =
                 place == 0
                     && filter.contains("time")

@@ -198,7 +198,8 @@ final class JoinBinder {
     }
     Node.Join join = outer(Node.Kind.LEFT, left.node(), right.node());
     Comparison bound =
-        new NearestBound(left, right, join, fixedPlaces(), endsOfBetween, clause.scope()::isOuter).find();
+        new NearestBound(left, right, join, fixedPlaces(), endsOfBetween, clause.scope()::isOuter)
+            .find();
     List<RowOrder> order = List.of(new RowOrder(bound.left(), bound.isBelow(), false));
     if (written.kind() == From.JoinKind.LEFT) {
       return join.nearest(order, null);

@@ -140,7 +140,8 @@ final class NearestBound {
       }
     }
     if (alike(first, bounds).stream()
-        .anyMatch(each -> precedesStarts(each, highest) && !endsOfBetween.contains(each.position))) {
+        .anyMatch(
+            each -> precedesStarts(each, highest) && !endsOfBetween.contains(each.position))) {
       // It may close a range that only filters, or be the time to look back from.
       throw unclear("write the deciding inequality first");
     }

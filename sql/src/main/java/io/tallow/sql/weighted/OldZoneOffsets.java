@@ -69,7 +69,14 @@ record OldZoneOffsets(Planner planner, Node.Weigh step) {
           "a time-weighted aggregate would need over 100 million steps to follow its zone's old offsets: give it a shorter range, or a fixed offset");
     }
     return new Weighing(
-        modern.from(), modern.to(), modern.first(), modern.last(), modern.now(), bucket, null, modern.formerEnd());
+        modern.from(),
+        modern.to(),
+        modern.first(),
+        modern.last(),
+        modern.now(),
+        bucket,
+        null,
+        modern.formerEnd());
   }
 
   private Expression.@Nullable Bucket bucketFrom(long start) {

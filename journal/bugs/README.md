@@ -613,6 +613,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Coordinators and elections
 
+- [A stopping member waited for its own log](a-stopping-member-waited-for-its-own-log.md) (`StoppingTest`)
 - [An arbiter beside a late coordinator got a vote](an-arbiter-beside-a-late-coordinator-got-a-vote.md) (`RackRisksTest`)
 - [A coordinator could not start on a full disk](a-coordinator-could-not-start-on-a-full-disk.md) (`FullDiskStartTest`)
 - [A deposed leader sent a snapshot in its successor's term](a-deposed-leader-sent-a-snapshot.md) (`ElectionTest`)

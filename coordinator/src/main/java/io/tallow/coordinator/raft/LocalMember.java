@@ -77,6 +77,11 @@ final class LocalMember implements Voter {
     refilling = false;
   }
 
+  void close() throws IOException {
+    RatisSettings.stopEvicting(division.getRaftLog());
+    server.close();
+  }
+
   RaftServer server() {
     return server;
   }

@@ -150,7 +150,7 @@ public final class RatisConsensus implements Consensus {
     closing.leadership().watch(null);
     closing
         .member()
-        .thenAcceptAsync(member -> JavaUtils.runAsUnchecked(member.server()::close), caller)
+        .thenAcceptAsync(member -> JavaUtils.runAsUnchecked(member::close), caller)
         .whenComplete((_, _) -> {
           caller.shutdown();
           stopped.complete(null);
@@ -192,7 +192,7 @@ public final class RatisConsensus implements Consensus {
     server.start();
     var member = new LocalMember(config, server, feed, eras.isFounding());
     if (!config.isArbiter() && member.groupSize() != config.members().size()) {
-      server.close();
+      member.close();
       throw new IOException(
           "%s was made for a group of %d coordinators, not %d"
               .formatted(config.folder(), member.groupSize(), config.members().size()));

@@ -21,6 +21,8 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.RetryCache;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
@@ -99,12 +101,24 @@ final class RatisSettings {
    * setting for which of them apply, so this sets its private flag.
    */
   static void useFirstWait(RaftServer.Division division, boolean applies) {
+    ((AtomicBoolean) privateField(division, "firstElectionSinceStartup")).set(applies);
+  }
+
+  /**
+   * Ends the thread that trims a log's cache. When Ratis closes the log, it waits for that thread
+   * under a lock that the thread may be waiting for.
+   */
+  static void stopEvicting(RaftLog log) {
+    ((AwaitToRun) privateField(log, "cacheEviction")).close();
+  }
+
+  private static Object privateField(Object owner, String name) {
     try {
-      Field isFirst = division.getClass().getDeclaredField("firstElectionSinceStartup");
-      isFirst.setAccessible(true);
-      ((AtomicBoolean) isFirst.get(division)).set(applies);
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(owner);
     } catch (ReflectiveOperationException changed) {
-      throw new LinkageError("this release of Ratis times its elections in another way", changed);
+      throw new LinkageError("this release of Ratis has no field " + name, changed);
     }
   }
 

@@ -374,9 +374,10 @@ final class ArchiveTest extends SqlStage {
     assertThat(errorAt(before)).contains(old, archive.history(), "--history");
     assertThat(sumAt(new Wish(old, before.atMillis(), 0))).isEqualTo(55);
     assertThat(forget(archive.history())).contains("is writing");
+    assertThat(forget(archive.history() + "@3")).contains("is writing");
     assertThat(forget("0123456789ab")).contains("no history");
 
-    assertThat(forget(old)).isEmpty();
+    assertThat(forget(old + "@3")).as("as a hand-over names it").isEmpty();
     stage.world.runFor(Duration.ofMinutes(3));
     assertThat(archive.histories())
         .extracting(Reports.History::id)

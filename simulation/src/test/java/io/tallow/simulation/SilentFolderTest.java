@@ -23,16 +23,33 @@ final class SilentFolderTest extends SqlStage {
     var answers = new CompletableFuture<Void>();
     stage.cluster.machines().forEach(each -> each.holdOutsideUntil(answers));
 
+    assertNamesTheFolder(search);
+    answers.complete(null);
+    assertThat(stage.await(stage.ask(search)).point().history()).isEqualTo(archive.history());
+  }
+
+  @Test
+  void soDoesAListing() {
+    StageArchive.start(stage, root).stop();
+    var listing = new AdminRequest.ListBackups(root.toString());
+    var answers = new CompletableFuture<Void>();
+    stage.cluster.machines().forEach(each -> each.holdOutsideUntil(answers));
+
+    assertNamesTheFolder(listing);
+    answers.complete(null);
+    assertThat(stage.await(stage.ask(listing)).histories()).hasSize(1);
+  }
+
+  /** A gateway waits for this long. */
+  private void assertNamesTheFolder(AdminRequest<?> request) {
     var failed = new CompletableFuture<Throwable>();
     stage.cluster.onAnyGateway(router ->
         router
-            .ask(search, Duration.ofMinutes(1))
+            .ask(request, Duration.ofSeconds(25))
             .whenComplete((_, failure) -> failed.complete(failure)));
     TallowException error = TallowException.of(stage.await(failed));
 
     assertThat(error).hasMessageContainingAll(root.toString(), "try again");
     assertThat(error.code()).isEqualTo(ErrorCode.UNAVAILABLE);
-    answers.complete(null);
-    assertThat(stage.await(stage.ask(search)).point().history()).isEqualTo(archive.history());
   }
 }

@@ -76,7 +76,8 @@ final class AdminRequests {
       case AdminRequest.ListProcedures r ->
           report(ProcedureListings.bounded(reporter.procedures(r)));
       case AdminRequest.ListDroppedTables r -> report(reporter.droppedTables(r.database()));
-      case AdminRequest.ListBackups r -> listBackups(r.folder());
+      case AdminRequest.ListBackups r ->
+          new ArchiveCalls(workspace.context()).inTime(r.folder(), listBackups(r.folder()));
       case AdminRequest.FindCheckpoint r ->
           new ArchiveCalls(workspace.context()).describe(r.folder(), r.wish());
       case AdminRequest.ConfirmClock r -> report(workspace.clock().confirm(r.clockNanos()));

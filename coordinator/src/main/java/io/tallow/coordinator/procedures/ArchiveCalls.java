@@ -29,6 +29,9 @@ public record ArchiveCalls(Context context) {
   /** The step then asks again, and joins the read that it has begun. */
   private static final Duration LIMIT = Duration.ofSeconds(20);
 
+  /** A gateway waits for 25 s. */
+  private static final Duration LONGEST_LISTING = Duration.ofSeconds(23);
+
   /** Time for four rounds of another site. */
   private static final int MOST_LOOKS = 45;
 
@@ -61,11 +64,26 @@ public record ArchiveCalls(Context context) {
         });
   }
 
+  /** A folder that hangs is named before the operator's gateway gives up on the leader. */
+  public <R> CompletableFuture<R> inTime(String folder, CompletableFuture<R> listing) {
+    return FolderCalls.within(
+        LONGEST_LISTING,
+        context.environment().loop(),
+        () -> unread(folder, LONGEST_LISTING),
+        listing);
+  }
+
   private static TallowException unanswered(String folder, CallFailure call) {
-    String reason =
-        call.kind() == CallFailure.Kind.TIMED_OUT
-            ? "it was not read within " + LIMIT.toSeconds() + " s"
-            : "the coordinator that reads it is out of reach";
+    return call.kind() == CallFailure.Kind.TIMED_OUT
+        ? unread(folder, LIMIT)
+        : unavailable(folder, "the coordinator that reads it is out of reach");
+  }
+
+  private static TallowException unread(String folder, Duration limit) {
+    return unavailable(folder, "it was not read within " + limit.toSeconds() + " s");
+  }
+
+  private static TallowException unavailable(String folder, String reason) {
     return new TallowException(
         ErrorCode.UNAVAILABLE, "backup folder " + folder + ": " + reason + "; try again");
   }

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.state.Change;
@@ -14,6 +15,7 @@ import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.ArchiveRequest;
 import io.tallow.wire.ArchiveState;
+import io.tallow.wire.Archived;
 import io.tallow.wire.Done;
 import io.tallow.wire.Operation;
 import io.tallow.wire.runtime.Environment;
@@ -220,7 +222,8 @@ public sealed interface ChangeArchive extends Task {
   record Forget(Operation.ForgetHistory request) implements ChangeArchive, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      String history = request.history();
+      // A hand-over's reply names the history with its last round.
+      String history = requireNonNull(Archived.Wish.of(request.history(), null, 0).history());
       if (FetchAttached.holds(context, history)) {
         throw new TallowException(
             ErrorCode.INVALID_VALUE,

@@ -10,6 +10,7 @@ import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** How backups and restores wait for a folder that is slow or away. It lasts for one term. */
 final class FolderCalls {
@@ -45,11 +46,13 @@ final class FolderCalls {
 
   static <R> CompletableFuture<R> within(
       Duration limit, BackupFolder folder, String otherwise, CompletableFuture<R> work) {
+    return within(limit, folder.loop(), () -> folder.unusable(otherwise), work);
+  }
+
+  static <R> CompletableFuture<R> within(
+      Duration limit, Loop loop, Supplier<Throwable> otherwise, CompletableFuture<R> work) {
     CompletableFuture<R> waited = work.copy();
-    Loop.Timer timer =
-        folder
-            .loop()
-            .schedule(limit, () -> waited.completeExceptionally(folder.unusable(otherwise)));
+    Loop.Timer timer = loop.schedule(limit, () -> waited.completeExceptionally(otherwise.get()));
     return waited.whenComplete((_, _) -> timer.cancel());
   }
 

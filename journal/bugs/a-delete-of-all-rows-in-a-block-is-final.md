@@ -17,7 +17,7 @@ A first version was undone, since a model-run outside test found three faults in
 
 So the `DELETE` stays final for a table with a time that its block has altered, as the manual says. A leader of 0.6.0 ignores the copy.
 
-**Cost.** Each such commit makes one more table and writes the rows once more. The copy takes room in the catalog for the undrop window, and the commit is refused if there is none, as a `DELETE` outside a block is.
+**Cost.** Each such commit makes one more table and writes the rows once more. The copy takes room in the catalog, and [gives way](reloads-filled-the-catalog-with-copies.md) when that is short.
 
 **Other ways.** With `TRUNCATE` in its place, a block fails with 40001 if another client adds any row before its commit, so reloads that work would be refused.
 Truncating only if the table had no other write would fail on a busy table. Having the owners keep their objects needs a new kind of dropped table.

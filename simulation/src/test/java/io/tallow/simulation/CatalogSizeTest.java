@@ -40,7 +40,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The catalog is bounded in bytes, and travels in pages. */
 final class CatalogSizeTest {
@@ -94,17 +93,66 @@ final class CatalogSizeTest {
   }
 
   @Test
-  @ExpectedToFail("each commit keeps a copy for UNDROP, and the catalog has no room for more")
-  void reloadsInTransactionsAreNeverRefused() {
+  void reloadsInTransactionsAreNeverRefusedAndTheirOldestCopiesGiveWay() {
     join(Role.GATEWAY, 2 << 20);
     var client = new TextClient(stage.world, stage.cluster);
     client.untilDecided(() -> client.write(GREEDY, "u,farm=a n=1i 1"));
-    client.decide(GREEDY, "CREATE TABLE t (k INT PRIMARY KEY)");
-
-    String reload = "BEGIN; DELETE FROM t; INSERT INTO t VALUES (1); COMMIT";
-    for (int count = 0; count < 200; count++) {
-      assertThat(client.decide(GREEDY, reload).error()).as("reload " + count).isEmpty();
+    for (String statement :
+        List.of(
+            "CREATE TABLE t (k INT PRIMARY KEY)",
+            "INSERT INTO t VALUES (-2)",
+            "TRUNCATE t",
+            "CREATE TABLE rare (k INT PRIMARY KEY)",
+            "INSERT INTO rare VALUES (-1)",
+            "BEGIN; DELETE FROM rare; COMMIT")) {
+      assertThat(client.decide(GREEDY, statement).error()).isEmpty();
     }
+
+    String reload = "BEGIN; DELETE FROM t; INSERT INTO t VALUES (%d); COMMIT";
+    for (int count = 0; count < 200; count++) {
+      assertThat(client.decide(GREEDY, reload.formatted(count)).error())
+          .as("reload " + count)
+          .isEmpty();
+    }
+
+    assertThat(client.decide(GREEDY, "TRUNCATE u").error()).isEmpty();
+    assertThat(undrop(client, "rare")).isEqualTo("-1");
+    List<String> kept = new ArrayList<>();
+    while (!kept.contains("-2") && kept.size() < 200) {
+      kept.add(undrop(client, "t"));
+    }
+    assertThat(kept).startsWith("198", "197").endsWith("-2").hasSizeLessThan(100);
+  }
+
+  /** Gives the only value of the latest rows that were kept. */
+  private static String undrop(TextClient client, String table) {
+    assertThat(client.decide(GREEDY, "UNDROP TABLE " + table + " AS old").error()).isEmpty();
+    Object value = client.decide(GREEDY, "SELECT k FROM old").rows().rows().getFirst().getFirst();
+    assertThat(client.decide(GREEDY, "DROP TABLE old PURGE").error()).isEmpty();
+    return value.toString();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE u", "CREATE TABLE u%d (k INT PRIMARY KEY)"})
+  void aReloadCommitsWithoutItsCopyIfTheCatalogIsFull(String filler) {
+    join(Role.GATEWAY, 2 << 20);
+    var client = new TextClient(stage.world, stage.cluster);
+    client.decide(GREEDY, "CREATE TABLE u (k INT PRIMARY KEY)");
+    client.decide(GREEDY, "CREATE TABLE t (k INT PRIMARY KEY)");
+    client.decide(GREEDY, "INSERT INTO t VALUES (1)");
+    String refusal = "";
+    for (int count = 0; count < 200 && refusal.isEmpty(); count++) {
+      refusal = client.decide(GREEDY, filler.formatted(count)).error();
+    }
+    assertThat(refusal).contains("the catalog is full");
+    long charged = stage.state().catalogCharges().total();
+
+    String reload = "BEGIN; DELETE FROM t; INSERT INTO t VALUES (2); COMMIT";
+    assertThat(client.decide(GREEDY, reload).error()).isEmpty();
+
+    assertThat(client.decide(GREEDY, "SELECT k FROM t").rows().rows()).hasToString("[[2]]");
+    assertThat(client.decide(GREEDY, "UNDROP TABLE t AS old").error()).contains("nothing is kept");
+    assertThat(stage.state().catalogCharges().total()).isEqualTo(charged);
   }
 
   @Test

@@ -80,15 +80,7 @@ final class DroppedTableKeeper {
         if (!timeWasKnown
             && table.id() >= firstUndated
             && now - dropped.atNanos() > LARGEST_ERROR_OF_A_DATE.toNanos()) {
-          workspace.change(
-              new Change.TableKept(
-                  table.schema(),
-                  new Dropped(
-                      now,
-                      dropped.truncatedFrom(),
-                      dropped.parked(),
-                      dropped.bytes(),
-                      dropped.mayBeUndone())));
+          workspace.change(new Change.TableKept(table.schema(), dropped.at(now)));
         } else if (!dropped.mayBeUndone()
             && time.expiry(database.options().undropWindow()).isFinal(dropped.atNanos())) {
           if (!workspace.entryIsFull()) {

@@ -11,7 +11,9 @@ import io.tallow.model.draft.DraftTable;
 import io.tallow.model.draft.SchemaEditor;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The changes of the one entry that commits a block. */
 final class BlockCommit {
@@ -28,7 +30,7 @@ final class BlockCommit {
     dropped = new DroppedTables(context, plan.draft().databaseId());
     nextId = context.state().nextId();
     plan.ended().forEach(this::end);
-    plan.copies().forEach(this::keep);
+    List<Long> surplus = keepCopies();
     prepared.forEach(this::show);
     plan.nextVersions().forEach(next -> changes.add(new Change.TableAltered(next)));
     plan.tablesWithRows()
@@ -39,6 +41,11 @@ final class BlockCommit {
     plan.draft().purgedNames().stream()
         .flatMap(name -> dropped.purgeDropped(name).stream())
         .distinct()
+        .forEach(changes::add);
+    surplus.stream()
+        .map(Change.TableRemoved::new)
+        .filter(removal -> !changes.contains(removal))
+        .toList()
         .forEach(changes::add);
   }
 
@@ -52,19 +59,39 @@ final class BlockCommit {
     changes.add(new Change.TableRemoved(table.schema().id()));
   }
 
+  /** Gives the ids of the copies that have no room. */
+  private List<Long> keepCopies() {
+    if (plan.copies().isEmpty()) {
+      return List.of();
+    }
+    Map<Long, TableSchema> staged = new LinkedHashMap<>();
+    for (SchemaChange.Block.Copy copy : plan.copies()) {
+      DraftTable table = requireNonNull(plan.draft().touched(copy.tableId()));
+      staged.put(copy.tableId(), plan.staged(copy.staged(), table));
+    }
+    List<Long> surplus = new KeptCopies(context, plan.draft().databaseId()).surplus(staged);
+    staged.forEach((tableId, copy) -> {
+      if (dropped.keeps(false) && !surplus.contains(copy.id())) {
+        keep(requireNonNull(plan.draft().touched(tableId)), copy);
+      }
+      changes.add(new Change.TableRemoved(copy.id()));
+    });
+    return surplus;
+  }
+
   /** The copy's regions are kept as if a truncation had taken them from the table. */
-  private void keep(SchemaChange.Block.Copy copy) {
-    DraftTable table = requireNonNull(plan.draft().touched(copy.tableId()));
-    TableSchema staged = plan.staged(copy.staged(), table);
-    TableSchema former =
-        SchemaEditor.withFieldsOf(requireNonNull(table.origin()), staged.columns());
-    changes.addAll(
-        dropped.takeRegions(
-            SchemaEditor.heirOf(former, staged.id(), table.schema().name()),
-            copy.tableId(),
-            false,
-            nextId++));
-    changes.add(new Change.TableRemoved(staged.id()));
+  private void keep(DraftTable table, TableSchema copy) {
+    TableSchema origin = requireNonNull(table.origin());
+    TableSchema former = SchemaEditor.withFieldsOf(origin, copy.columns());
+    long keptId = nextId++;
+    changes.add(
+        dropped.keep(
+            SchemaEditor.heirOf(former, copy.id(), table.schema().name()),
+            origin.id(),
+            keptId,
+            true));
+    DroppedTables.visibleRegions(context, copy.id())
+        .forEach(region -> changes.add(new Change.RegionTransferred(region.id(), keptId)));
   }
 
   /** The rows are kept under the name by which the block last knew them. */

@@ -2,8 +2,8 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.state.ClusterState;
-import io.tallow.coordinator.state.Table;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Charges;
 import io.tallow.wire.CatalogBytes;
@@ -51,8 +51,7 @@ public record CatalogRoom(ClusterState state, CoordinatorConfig config) {
   void requireToKeep(long databaseId, long growth) {
     require(databaseId, growth);
     long kept = keptBytes(databaseId);
-    long left = shareOf(databaseId).bytes() - (state.catalogCharges().of(databaseId) - kept);
-    long most = left - left / 8;
+    long most = toKeep(databaseId, kept);
     if (kept + growth > most) {
       throw refusal(
           "the tables kept for UNDROP",
@@ -60,6 +59,12 @@ public record CatalogRoom(ClusterState state, CoordinatorConfig config) {
           new Share(most, "seven eighths of the room that this database's present tables leave"),
           "truncate with PURGE, " + FREE_KEPT_TABLES);
     }
+  }
+
+  /** The most that a database's kept tables may take, which now take {@code kept}. */
+  long toKeep(long databaseId, long kept) {
+    long left = shareOf(databaseId).bytes() - (state.catalogCharges().of(databaseId) - kept);
+    return left - left / 8;
   }
 
   /** For what belongs to no database yet, and for a restore, which must fit in any order. */
@@ -100,12 +105,14 @@ public record CatalogRoom(ClusterState state, CoordinatorConfig config) {
   }
 
   private long keptBytes(long databaseId) {
-    long bytes = 0;
-    for (Table kept : state.catalog().droppedOf(databaseId)) {
-      int regions = state.regions().ofTable(kept.id()).size();
-      bytes += CatalogBytes.of(kept.schema()) + (long) regions * CatalogBytes.REGION;
-    }
-    return bytes;
+    return state.catalog().droppedOf(databaseId).stream()
+        .mapToLong(kept -> bytesOf(kept.schema()))
+        .sum();
+  }
+
+  long bytesOf(TableSchema table) {
+    return CatalogBytes.of(table)
+        + (long) state.regions().ofTable(table.id()).size() * CatalogBytes.REGION;
   }
 
   private static TallowException refusal(String what, long bytes, Share share, String remedy) {

@@ -416,10 +416,6 @@ sealed interface ChangeTables extends Task {
   static Outcome<Task, Change> plan(Context context, SchemaChange request) {
     SchemaChange.Block block = SchemaChange.Block.of(request);
     var plan = new BlockPlan(context, block);
-    if (!plan.copies().isEmpty()) {
-      new DroppedTables(context, plan.draft().databaseId()).requireRoom(false);
-      context.room().requireToKeep(plan.draft().databaseId(), 0);
-    }
     List<Change.TableMarked> marks = plan.marks();
     return new BlockRegions(context, plan.draft())
         .prepare((prepared, changes) -> {

@@ -76,13 +76,7 @@ record DroppedTables(Context context, long databaseId) {
     List<Change> changes = new ArrayList<>();
 
     if (keeps(purge)) {
-      // If the hosts' time is not known yet, DroppedTableKeeper corrects this once it is.
-      long now = context.clock().latestNanos();
-      now = now == Probe.UNKNOWN_TIME ? context.wallNanos() : now;
-      changes.add(
-          new Change.TableKept(
-              SchemaEditor.heirOf(table, keptId, table.name()),
-              new Dropped(now, successorId, false, null, false)));
+      changes.add(keep(table, successorId, keptId, false));
       if (successorId != table.id()) {
         changes.addAll(follow(table.id(), successorId == 0 ? keptId : successorId));
       }
@@ -101,21 +95,22 @@ record DroppedTables(Context context, long databaseId) {
     return changes;
   }
 
+  Change keep(TableSchema table, long successorId, long keptId, boolean isCopy) {
+    // If the hosts' time is not known yet, DroppedTableKeeper corrects this once it is.
+    long now = context.clock().latestNanos();
+    now = now == Probe.UNKNOWN_TIME ? context.wallNanos() : now;
+    return new Change.TableKept(
+        SchemaEditor.heirOf(table, keptId, table.name()),
+        new Dropped(now, successorId, false, null, false, isCopy));
+  }
+
   /** A table's truncations can still be undone when it has come back under another id. */
   List<Change> follow(long oldId, long newId) {
     List<Change> changes = new ArrayList<>();
     for (Table kept : all()) {
       Dropped dropped = requireNonNull(kept.dropped());
       if (dropped.truncatedFrom() == oldId) {
-        changes.add(
-            new Change.TableKept(
-                kept.schema(),
-                new Dropped(
-                    dropped.atNanos(),
-                    newId,
-                    dropped.parked(),
-                    dropped.bytes(),
-                    dropped.mayBeUndone())));
+        changes.add(new Change.TableKept(kept.schema(), dropped.from(newId)));
       }
     }
     return changes;

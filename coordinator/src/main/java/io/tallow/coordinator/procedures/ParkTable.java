@@ -72,11 +72,7 @@ public record ParkTable(long tableId) implements Task.First {
     }
     List<Change> changes = new ArrayList<>();
     owned(context).forEach(region -> changes.add(new Change.RegionParked(region.id())));
-    changes.add(
-        new Change.TableKept(
-            table.schema(),
-            new Dropped(
-                dropped.atNanos(), dropped.truncatedFrom(), true, bytes, dropped.mayBeUndone())));
+    changes.add(new Change.TableKept(table.schema(), dropped.parkedWith(bytes)));
     return context.done(changes);
   }
 }

@@ -6,10 +6,12 @@ import static java.util.stream.Collectors.toSet;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.RowEffect;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.SeenTable;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.draft.CarriedRows;
 import io.tallow.model.draft.CatalogDraft;
 import io.tallow.model.draft.DraftTable;
@@ -64,11 +66,21 @@ final class EmptiedTables {
       var rows = new FormerRows(undeclared(origin.columns()), new NetRows(table).formerRows());
       if (rows.size() > 0) {
         String name = staged.begin(cluster.leaseStagedName(database.name()));
-        copies.add(new SchemaChange.Block.Copy(id, name));
-        done = done.thenCompose(_ -> store(cluster, database, origin, name, rows));
+        done =
+            done.thenCompose(_ ->
+                store(cluster, database, origin, name, rows)
+                    .thenApply(_ -> copies.add(new SchemaChange.Block.Copy(id, name)))
+                    .exceptionallyCompose(EmptiedTables::unlessForWantOfRoom));
       }
     }
     return done.thenApply(_ -> copies);
+  }
+
+  /** The client has not asked for the copy, and its commit needs no such room. */
+  private static CompletableFuture<Boolean> unlessForWantOfRoom(Throwable failure) {
+    return TallowException.of(failure).code() == ErrorCode.LIMIT_EXCEEDED
+        ? CompletableFuture.completedFuture(false)
+        : CompletableFuture.failedFuture(failure);
   }
 
   /** The block has no value of a column that it dropped before it read the row. */

@@ -118,8 +118,18 @@ class EarlierArchiveTest {
       old.store("north", "t n=2i 2");
       assertThat(outcomeOf(second.client(), attach + cancelled)).contains("was cancelled");
 
-      order(second.client(), attach + handOver(old));
+      String history = handOver(old);
+      String insert = "INSERT INTO t (time, n) VALUES (now(), 4)";
+      assertThat(old.withHeader("Idempotency-Key", "one").sql("north", insert).status())
+          .isEqualTo(503);
+      awaitRound(old);
+      order(second.client(), attach + history);
       assertThat(sum(second.client(), "north")).isEqualTo(3);
+
+      TallowClient keyed = second.client().withHeader("Idempotency-Key", "one");
+      keyed.execute("north", insert);
+      keyed.execute("north", insert);
+      assertThat(sum(second.client(), "north")).isEqualTo(7);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.coordinator.procedures.ArchivedTables;
 import io.tallow.coordinator.procedures.Checkpoint;
+import io.tallow.coordinator.procedures.RefusedTries;
 import io.tallow.coordinator.procedures.Restore;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
@@ -73,6 +74,7 @@ final class ArchiveReader {
     private final History history;
     private final Point point;
     private final Holdings holdings = new Holdings();
+    private final RefusedTries refused = new RefusedTries();
     private Committed committed = new Committed();
     private String clusterId = "";
     private long millis;
@@ -111,6 +113,7 @@ final class ArchiveReader {
           millis = entry.wallMillis();
           break;
         }
+        refused.note(committed.cluster(), committed.ledger(), entry.changes());
         committed.apply(entry, _ -> {});
       }
       return Done.DONE;
@@ -132,7 +135,11 @@ final class ArchiveReader {
               Restore.wholeDatabases(
                   committed.cluster().catalog(), committed.ledger().unfinished()));
       return new ArchivedTables(
-          checkpoint, clusterId, point.history(), new InHistory(history.files(), holdings));
+          checkpoint,
+          clusterId,
+          point.history(),
+          new InHistory(history.files(), holdings),
+          refused);
     }
   }
 

@@ -33,10 +33,17 @@ public final class ArchivedTables {
   private final String clusterId;
   private final String history;
   private final Places places;
+  private final RefusedTries refused;
   private final List<BackupIndex.Member> members = new ArrayList<>();
   private final List<TableCopy> withoutParts = new ArrayList<>();
 
-  public ArchivedTables(Checkpoint checkpoint, String clusterId, String history, Places places) {
+  public ArchivedTables(
+      Checkpoint checkpoint,
+      String clusterId,
+      String history,
+      Places places,
+      RefusedTries refused) {
+    this.refused = refused;
     this.checkpoint = checkpoint;
     this.clusterId = clusterId;
     this.history = history;
@@ -62,7 +69,7 @@ public final class ArchivedTables {
             members,
             checkpoint.tokens(),
             checkpoint.alerts(),
-            checkpoint.keys(),
+            checkpoint.keys(refused),
             checkpoint.handOver(),
             checkpoint.recordsCancellations()));
   }

@@ -151,8 +151,8 @@ public final class Checkpoint {
   }
 
   /** Only for a state that has stood still since, as an archive's does. */
-  RestoredKeys keys() {
-    return RestoredKeys.of(state, ledger, databases);
+  RestoredKeys keys(RefusedTries refused) {
+    return RestoredKeys.of(state, ledger, databases, refused);
   }
 
   /** The same. It is null unless a hand-over had stopped the writes. */

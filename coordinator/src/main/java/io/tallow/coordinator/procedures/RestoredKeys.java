@@ -32,7 +32,8 @@ record RestoredKeys(
     List<SpentKeys.Scoped> spent,
     List<SpentKeys.Scoped> ofDropped,
     List<StatementKeys.Noted> tries) {
-  static RestoredKeys of(ClusterState state, Ledger<Task> ledger, List<Database> databases) {
+  static RestoredKeys of(
+      ClusterState state, Ledger<Task> ledger, List<Database> databases, RefusedTries refused) {
     Set<String> names = databases.stream().map(Database::name).collect(Collectors.toSet());
     Predicate<Result> isInPresent =
         result ->
@@ -49,7 +50,7 @@ record RestoredKeys(
                 state.spentKeys().outside(databases).stream(),
                 keysOf(results.stream().filter(isInPresent.negate())))
             .toList(),
-        state.statementKeys().all());
+        refused.othersOf(state));
   }
 
   /**

@@ -128,6 +128,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A refused commit deletes nothing](garbage-after-a-refused-commit.md) (`StorageNodeTest`)
 - [INSERTs with NULLs starved queries](inserts-with-nulls-starved-queries.md) (`FailedClearingTest`)
 - [Masks that kept a whole list](masks-that-kept-a-whole-list.md) (`CorrectionMemoryTest`)
+- [Reloads filled the catalog with copies](reloads-filled-the-catalog-with-copies.md) (`CatalogSizeTest`)
 - [Small updates made every scan slow](small-updates-made-scans-slow.md) (`CorrectionTest`, `MaskIndexTest`)
 - [Ties under an aggregate](ties-under-an-aggregate.md) (`LimitsTest`)
 - [A correction lost the order below its LIMIT](a-correction-lost-the-order-below-its-limit.md) (`CorrectedLimitsTest`)
@@ -461,6 +462,9 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A backup missed a table that had split and was brought back](a-backup-missed-an-undrop-after-a-split.md) (`BackupsUnderChangeTest`)
 - [A backup missed an UNDROP in its 16th pass](a-backup-missed-an-undrop-in-its-16th-pass.md) (`BackupsUnderChangeTest`)
 - [A backup on a hung share never ended](a-backup-on-a-hung-share-never-ended.md) (`BackupsTest`)
+- [A hung listing named no folder](a-hung-listing-named-no-folder.md) (`SilentFolderTest`)
+- [An INSERT that 0.6.0 refused kept its key at the next site](a-refused-insert-kept-its-key.md) (`EarlierArchiveTest`)
+- [`archive forget` refused a hand-over's name](forget-refused-a-hand-overs-name.md) (`ArchiveTest`)
 - [One backup kept every database from deleting expired rows](a-backup-stopped-all-expiry.md) (`ExpiryBoundariesTest`, `RollupTest`)
 - [An incremental backup trusted the names of files](a-backup-trusted-names.md) (`BackupsTest`)
 - [A cancelled backup deleted a finished one](a-cancelled-backup-deleted-a-finished-one.md) (`BackupsTest`)

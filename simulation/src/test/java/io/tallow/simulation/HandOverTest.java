@@ -2,6 +2,9 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.procedures.RefusedTries;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.StatementKeys;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Failure;
@@ -176,7 +179,11 @@ final class HandOverTest extends SqlStage {
     assertThat(stage.run(new Operation.CancelHandOver(number())).failure().message())
         .contains("another site has taken over");
     assertRefusals();
-    assertThat(stage.run(new Operation.CancelHandOver(number(), true)).failure()).isNull();
+    assertThat(stage.run(new Operation.CancelHandOver(number(), false, true)).failure().message())
+        .contains(TAKEN);
+    var forced = stage.run(new Operation.CancelHandOver(number(), true));
+    assertThat(forced.failure()).isNull();
+    assertThat(forced.subject()).contains("(recorded in the archive; another site had taken over");
     run(days(11, 11));
   }
 
@@ -330,7 +337,7 @@ final class HandOverTest extends SqlStage {
     long id = startRestore(there, handOver());
     there.until("its copies", () -> there.isAt("restore", "copy"));
     Files.move(archive.folder(), root.resolve("away"));
-    assertThat(stage.run(new Operation.CancelHandOver(number(), true)).failure()).isNull();
+    assertThat(stage.run(new Operation.CancelHandOver(number(), true, true)).failure()).isNull();
     Files.move(root.resolve("away"), archive.folder());
     archive.awaitRound();
     release.complete(null);
@@ -394,26 +401,46 @@ final class HandOverTest extends SqlStage {
     assertThat(condition.getAsBoolean()).isTrue();
   }
 
-  @Test
-  void aForcedCancellationIsRecordedAfterAPassingError() {
-    assertThat(restoreAfterForcingThrough(Duration.ofSeconds(3))).contains("was cancelled");
-  }
-
-  @Test
-  @ExpectedToFail("the old site serves without the record, and only its next round shows that")
-  void aForcedCancellationStopsARestoreDespiteALongOutage() {
-    assertThat(restoreAfterForcingThrough(Duration.ofSeconds(20))).contains("was cancelled");
-  }
-
-  /** Gives the failure of a restore that ends before the old site's next round. */
-  private String restoreAfterForcingThrough(Duration outage) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForcedCancellationIsRecordedAfterAPassingError(boolean newSiteStopped) {
     begin();
     Wish named = handOver();
+    refuseRecordsFor(Duration.ofSeconds(3));
+    var result = stage.run(new Operation.CancelHandOver(number(), true, newSiteStopped));
+    assertThat(result.failure()).isNull();
+    assertThat(result.subject()).endsWith("(recorded in the archive)");
+    assertThat(restoreBeforeTheNextRound(named)).contains("was cancelled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForcedCancellationThatIsNotRecordedLeavesTheServiceToARestore(boolean wasRehearsed) {
+    begin();
+    Wish named = handOver();
+    if (wasRehearsed) {
+      assertThat(restoreBeforeTheNextRound(named)).isEmpty();
+    }
+    refuseRecordsFor(Duration.ofSeconds(20));
+    assertThat(stage.run(new Operation.CancelHandOver(number(), true)).failure())
+        .asString()
+        .contains("SlowDown", "is not recorded", "--new-site-stopped");
+    assertThat(restoreBeforeTheNextRound(named)).isEmpty();
+    assertRefusals();
+
+    stage.world.runFor(Duration.ofSeconds(20));
+    assertThat(cancel()).contains(TAKEN);
+  }
+
+  private void refuseRecordsFor(Duration outage) {
     failUploads(stage, "/claims/", new IOException("503: SlowDown"));
     stage.world.schedule(outage, () -> stage.leader().reachOutsideBy(work -> work));
-    assertThat(stage.run(new Operation.CancelHandOver(number(), true)).failure()).isNull();
+  }
+
+  /** Gives the error, or nothing. */
+  private String restoreBeforeTheNextRound(Wish wish) {
     return new StageArchive(new Stage(2), archive.folder())
-        .tryRestore(DATABASE, DATABASE, named, Ttl.KEEP);
+        .tryRestore(DATABASE, DATABASE, wish, Ttl.KEEP);
   }
 
   @Test
@@ -678,12 +705,71 @@ final class HandOverTest extends SqlStage {
   }
 
   @Test
+  void aKeyedInsertThatAHandOverCutShortDoesNotRunAtTheNextSite() {
+    begin();
+    var release = stage.cluster.holdStorageRequests(StorageRequest.Write.class::isInstance);
+    String insert = "INSERT INTO t VALUES (now(), 'b', 1)";
+    var first = client.sql(DATABASE, insert, insert, () -> CompletableFuture.completedFuture(null));
+    awaitKey(insert);
+    stage.await(stage.start(new Operation.HandOver()));
+    stage.until("its wait", () -> stage.isAt("hand_over", "await_round"));
+    release.complete(null);
+    assertThat(stage.await(first).error()).contains(REFUSAL);
+
+    Stage there = new Stage(2);
+    new StageArchive(there, archive.folder()).attach(DATABASE, DATABASE, handOver(), Ttl.KEEP);
+    assertThat(keyed(new TextClient(there.world, there.cluster), insert).status()).isEqualTo(409);
+  }
+
+  /** Only 0.6.0 logs such a beginning, so the test makes it up for a key that is there. */
+  @Test
+  void aTryCountsAsRefusedOnlyBetweenTheLastLeasesWordAndACancellation() {
+    begin();
+    var release = stage.cluster.holdStorageRequests(StorageRequest.GateWrites.class::isInstance);
+    var _ = stage.cluster.holdStorageRequests(StorageRequest.Write.class::isInstance);
+    String insert = "INSERT INTO t VALUES (now(), 'b', 1)";
+    var _ = client.sql(DATABASE, insert, insert, () -> CompletableFuture.completedFuture(null));
+    StatementKeys.Key key = awaitKey(insert);
+    List<Change> beginning =
+        List.of(new Change.StatementTried(key, stage.state().statementKeys().find(key)));
+    var refused = new RefusedTries();
+
+    stage.await(stage.start(new Operation.HandOver()));
+    stage.until("its orders", () -> stage.isAt("hand_over", "stop_writes"));
+    refused.note(stage.state(), stage.ledger(), beginning);
+    assertThat(refused.othersOf(stage.state())).anyMatch(each -> each.key().equals(key));
+
+    release.complete(null);
+    stage.until("its wait", () -> stage.isAt("hand_over", "await_round"));
+    refused.note(stage.state(), stage.ledger(), beginning);
+    assertThat(refused.othersOf(stage.state()))
+        .isNotEmpty()
+        .noneMatch(each -> each.key().equals(key));
+
+    assertThat(cancel()).isEmpty();
+    handOver();
+    assertThat(refused.othersOf(stage.state())).anyMatch(each -> each.key().equals(key));
+  }
+
+  private StatementKeys.Key awaitKey(String text) {
+    var key = new StatementKeys.Key(DATABASE, text);
+    stage.until("its key", () -> stage.state().statementKeys().find(key) != null);
+    return key;
+  }
+
+  @Test
   void withoutTheFolderACancellationNeedsTheOperatorsWord() throws IOException {
     begin();
     handOver();
     Files.move(archive.folder(), root.resolve("away"));
     assertThat(stage.run(new Operation.CancelHandOver(number())).failure().message())
-        .contains("add --force");
+        .contains("add --new-site-stopped");
+    assertRefusals();
+
+    var attested = stage.run(new Operation.CancelHandOver(number(), false, true));
+    assertThat(attested.failure()).isNull();
+    assertThat(attested.subject()).contains("(not recorded in the archive", "" + archive.folder());
+    run(days(11, 11));
   }
 
   @Test

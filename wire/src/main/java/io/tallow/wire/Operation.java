@@ -15,7 +15,7 @@ public sealed interface Operation {
    */
   default String keyText() {
     return toString()
-        .replaceAll(", (needsHandOver|inheritsKeep)=\\w+|, (force|oldSiteStopped)=false", "");
+        .replaceAll(", (needsHandOver|inheritsKeep)=\\w+|, (force|(old|new)SiteStopped)=false", "");
   }
 
   /** Moves a region to a storage node, or to the one that the coordinator picks. */
@@ -160,19 +160,30 @@ public sealed interface Operation {
   /**
    * Takes writes again. It names its hand-over, so that it cannot arrive late and undo another.
    *
-   * @param force the operator states that no other site serves, whatever the folder says
+   * @param force whether it overrules another site's takeover
+   * @param newSiteStopped the operator states that no other site serves from this hand-over, or
+   *     will, so that it can do without the folder
    */
   @Since(6)
-  record CancelHandOver(long number, @Since(value = 7, hint = true) boolean force)
+  record CancelHandOver(
+      long number,
+      @Since(value = 7, hint = true) boolean force,
+      @Since(value = 7, hint = true) boolean newSiteStopped)
       implements Operation {
     public CancelHandOver(long number) {
       this(number, false);
     }
 
+    public CancelHandOver(long number, boolean force) {
+      this(number, force, false);
+    }
+
     /** The client gave no number. A gateway looks it up at each try, and may find a later one. */
     @Override
     public String keyText() {
-      return number == 0 ? Operation.super.keyText() : new CancelHandOver(0, force).keyText();
+      return number == 0
+          ? Operation.super.keyText()
+          : new CancelHandOver(0, force, newSiteStopped).keyText();
     }
   }
 

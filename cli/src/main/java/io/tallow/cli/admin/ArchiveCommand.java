@@ -57,9 +57,21 @@ public final class ArchiveCommand {
               names = "--force",
               description = "With --cancel: serve again even so. That site's writes stay there.")
           boolean force,
+      @Option(
+              names = "--new-site-stopped",
+              description =
+                  "With --cancel: serve again even if the folder cannot record that. You state that no other site has restored this hand-over, is restoring it or will.")
+          boolean newSiteStopped,
       @Mixin AdminApi api)
       throws IOException {
-    api.run("archive/hand-over", "cancel", cancel, "force", force ? true : null);
+    api.run(
+        "archive/hand-over",
+        "cancel",
+        cancel,
+        "force",
+        force ? true : null,
+        "new_site_stopped",
+        newSiteStopped ? true : null);
   }
 
   @Command(

@@ -12,8 +12,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The files in an archive that say how a hand-over ended (S30). Each site writes its own outcome
@@ -28,8 +26,6 @@ import org.slf4j.LoggerFactory;
  * failed.
  */
 record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
-  private static final Logger LOG = LoggerFactory.getLogger(HandOverOutcome.class);
-
   /** For each file. Writes are refused meanwhile. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
@@ -50,34 +46,43 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
         .thenCompose(isClosed -> isClosed ? firstOpen(attempt + 1) : completedFuture(attempt));
   }
 
-  /** Fails unless the old site may serve again. */
-  CompletableFuture<Done> cancel(int attempt, boolean force) {
-    long retryUntil = folder.files().loop().nanoTime() + (force ? PATIENCE.toNanos() : 0);
+  /**
+   * Fails unless the old site may serve again, and otherwise says what the archive now records. A
+   * restore learns of a cancellation only there, so no error excuses the record.
+   *
+   * @param force whether to overrule a takeover
+   * @param newSiteStopped the operator's word that no restore needs the record
+   */
+  CompletableFuture<String> cancel(int attempt, boolean force, boolean newSiteStopped) {
+    long retryUntil =
+        folder.files().loop().nanoTime() + (force || newSiteStopped ? PATIENCE.toNanos() : 0);
     return recordCancellation(attempt, force, retryUntil)
-        .handle((isOwn, failure) -> {
-          if (force) {
-            if (failure != null) {
-              LOG.warn(
-                  "The forced cancellation is not recorded, so stop any restore of this hand-over: {}",
-                  TallowException.of(failure).getMessage());
+        .handle((wasTaken, failure) -> {
+          if (failure != null) {
+            String cause = TallowException.of(failure).getMessage();
+            if (newSiteStopped) {
+              return "not recorded in the archive, so a restore of that hand-over could serve too: "
+                  + cause;
             }
-            return Done.DONE;
-          } else if (failure != null) {
             throw new TallowException(
                 ErrorCode.INVALID_VALUE,
-                TallowException.of(failure).getMessage()
-                    + "; so it is unknown whether another site has taken over. If none has, add --force");
-          } else if (!isOwn) {
-            throw new TallowException(
-                ErrorCode.INVALID_VALUE,
-                "another site has taken over, and this one lacks its writes. Hand over from there to"
-                    + " an empty cluster, or add --force to do without those writes");
+                cause
+                    + "; so the cancellation is not recorded, and this site still refuses. Repeat it"
+                    + " once the folder answers. If no other site has restored this hand-over, is"
+                    + " restoring it or will, add --new-site-stopped");
+          } else if (!wasTaken) {
+            return "recorded in the archive";
+          } else if (force) {
+            return "recorded in the archive; another site had taken over, so stop it if it still runs";
           }
-          return Done.DONE;
+          throw new TallowException(
+              ErrorCode.INVALID_VALUE,
+              "another site has taken over, and this one lacks its writes. Hand over from there to"
+                  + " an empty cluster, or add --force to do without those writes");
         });
   }
 
-  /** A forced try goes on without its record, so a passing error must not cost that. */
+  /** Gives whether a site had taken over. */
   private CompletableFuture<Boolean> recordCancellation(
       int attempt, boolean force, long retryUntil) {
     Loop loop = folder.files().loop();
@@ -107,8 +112,10 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
             return cancelFrom(attempt + 1, own, force);
           }
           return found.isPresent() && force
-              ? overrule(attempt).thenCompose(_ -> cancelFrom(attempt + 1, own, true))
-              : completedFuture(found.isEmpty());
+              ? overrule(attempt)
+                  .thenCompose(_ -> cancelFrom(attempt + 1, own, true))
+                  .thenApply(_ -> true)
+              : completedFuture(found.isPresent());
         });
   }
 

@@ -50,7 +50,7 @@ public sealed interface HandOverSite extends Task {
         "cancel_hand_over",
         "the cluster",
         List.of(),
-        new Cancel(request.number(), request.force(), 0));
+        new Cancel(request.number(), request.force(), 0, request.newSiteStopped()));
   }
 
   /** Call it before anything that the next site would have to know of is begun for a client. */
@@ -102,12 +102,11 @@ public sealed interface HandOverSite extends Task {
     return attempt != 0 && attempt <= present.voidTries();
   }
 
-  private static CompletableFuture<Done> cancelInFolder(
-      Context context, long number, int attempt, boolean force) {
+  private static HandOverOutcome outcomeOf(Context context, long number) {
     var folder =
         new ArchiveFolder(
             context.environment().loop(), requireNonNull(context.state().archive()).folder());
-    return new HandOverOutcome(folder, context.config().clusterId(), number).cancel(attempt, force);
+    return new HandOverOutcome(folder, context.config().clusterId(), number);
   }
 
   /** A lease that is granted from now on learns the same with its grant. */
@@ -285,7 +284,8 @@ public sealed interface HandOverSite extends Task {
       return context.call(
           "the archive's folder",
           _ ->
-              cancelInFolder(context, number, attempt, false)
+              outcomeOf(context, number)
+                  .cancel(attempt, false, false)
                   .handle((_, failure) -> failure == null),
           isCancelled -> isCancelled ? reopen(context) : context.done());
     }
@@ -296,7 +296,7 @@ public sealed interface HandOverSite extends Task {
               && present.number() == number
               && present.phase() != Phase.COMPLETE
               && !isVoid(present, attempt)
-          ? context.next(new Reopen(), set(context, null))
+          ? context.next(new Reopen(null), set(context, null))
           : context.done();
     }
   }
@@ -306,36 +306,44 @@ public sealed interface HandOverSite extends Task {
   record Cancel(
       long number,
       @Since(value = 7, hint = true) boolean force,
-      @Since(value = 7, hint = true) int attempt)
+      @Since(value = 7, hint = true) int attempt,
+      @Since(value = 7, hint = true) boolean newSiteStopped)
       implements HandOverSite, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
       if (!mayBeTaken(context.state(), number)) {
-        return reopen(context);
+        return reopen(context, null);
       }
       if (attempt == 0) {
-        return beginTry(context, own -> new Cancel(number, force, own));
+        return beginTry(context, own -> new Cancel(number, force, own, newSiteStopped));
       }
       return context.call(
           "the archive's folder",
-          _ -> cancelInFolder(context, number, attempt, force),
-          _ -> reopen(context));
+          _ -> outcomeOf(context, number).cancel(attempt, force, newSiteStopped),
+          recorded -> reopen(context, recorded));
     }
 
-    private Outcome<Task, Change> reopen(Context context) {
+    private Outcome<Task, Change> reopen(Context context, @Nullable String recorded) {
       HandOver present = present(context.state());
       if (present == null) {
-        return context.next(new Reopen());
+        return context.next(new Reopen(recorded));
       }
       if (present.number() != number || isVoid(present, attempt)) {
         throw new TallowException(ErrorCode.CONFLICT, "another hand-over has begun meanwhile");
       }
-      return context.next(new Reopen(), set(context, null));
+      return context.next(new Reopen(recorded), set(context, null));
     }
   }
 
+  /** {@code recorded} tells the client what the archive has, if a record was needed. */
   @Since(6)
-  record Reopen() implements HandOverSite, Final {
+  record Reopen(@Since(value = 7, hint = true) @Nullable String recorded)
+      implements HandOverSite, Final {
+    @Override
+    public String finding() {
+      return recorded == null ? "" : " (" + recorded + ")";
+    }
+
     @Override
     public Outcome<Task, Change> run(Context context) {
       return tellLeases(context, context::done);

@@ -116,9 +116,10 @@ record BackupOperations(Router router) {
   CompletableFuture<Operation> handOver(HttpCall call) {
     refuseEmpty(call, "cancel");
     boolean force = flag(call, "force");
+    boolean newSiteStopped = flag(call, "new_site_stopped");
     if (!flag(call, "cancel")) {
-      if (force) {
-        throw invalid("force is for a cancellation");
+      if (force || newSiteStopped) {
+        throw invalid((force ? "force" : "new_site_stopped") + " is for a cancellation");
       }
       return onArchives(new Operation.HandOver());
     }
@@ -128,7 +129,8 @@ record BackupOperations(Router router) {
             Optional.ofNullable(nodes.archive())
                 .map(Reports.Archive::handOver)
                 .map(ArchiveState.HandOver::number))
-        .thenCompose(number -> onArchives(new Operation.CancelHandOver(number.orElse(0L), force)));
+        .thenCompose(number ->
+            onArchives(new Operation.CancelHandOver(number.orElse(0L), force, newSiteStopped)));
   }
 
   CompletableFuture<Operation> forgetHistory(HttpCall call) {

@@ -108,11 +108,9 @@ final class CatalogSizeTest {
       assertThat(client.decide(GREEDY, statement).error()).isEmpty();
     }
 
-    String reload = "BEGIN; DELETE FROM t; INSERT INTO t VALUES (%d); COMMIT";
     for (int count = 0; count < 200; count++) {
-      assertThat(client.decide(GREEDY, reload.formatted(count)).error())
-          .as("reload " + count)
-          .isEmpty();
+      String reload = "BEGIN; DELETE FROM t; INSERT INTO t VALUES (" + count + "); COMMIT";
+      assertThat(client.decide(GREEDY, reload).error()).as("reload " + count).isEmpty();
     }
 
     assertThat(client.decide(GREEDY, "TRUNCATE u").error()).isEmpty();

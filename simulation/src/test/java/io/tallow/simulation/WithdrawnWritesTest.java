@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +26,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class WithdrawnWritesTest {
   private static final String DATABASE = "south";
   private static final long ROOMY = 1L << 40;
+
+  private static final class StillWaiting extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   private Stage stage;
   private TextClient client;
@@ -188,6 +193,52 @@ final class WithdrawnWritesTest {
     failAWriteThatOneDiskStores(_ -> {});
     stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
     assertThatTheSumIs(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "disks could note a withdrawal, but writes would then wait for the coordinators",
+      withExceptions = StillWaiting.class)
+  void orIfTheDisksAreMerelyFull() {
+    failAWriteThatFitsNoReserveWithoutTheCoordinators();
+
+    Answer answer = stage.await(client.sql(DATABASE, "SELECT sum(v)::bigint FROM t"));
+    if (answer.status() == 503) {
+      throw new StillWaiting();
+    }
+    assertThat(answer.rows().integer(0, 0)).isEqualTo(1);
+  }
+
+  @Test
+  void roomAloneEndsThatWaitAndWritesGoOn() {
+    failAWriteThatFitsNoReserveWithoutTheCoordinators();
+
+    makeRoom();
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(stage.await(client.write(DATABASE, "t v=100i 1")).error()).isEmpty();
+    Answer answer = stage.await(client.sql(DATABASE, "SELECT max(v) FROM t"));
+    assertThat(answer.error()).isEmpty();
+    assertThat(answer.rows().integer(0, 0)).isEqualTo(100);
+  }
+
+  private void failAWriteThatFitsNoReserveWithoutTheCoordinators() {
+    startWithOneRow(_ -> {});
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
+    Machine roomy = firstReplica();
+    disks().stream()
+        .filter(disk -> !disk.equals(roomy))
+        .forEach(disk -> disk.volume().setFreeBytes(1));
+    stage.world.runFor(Duration.ofSeconds(3));
+    String lines =
+        stage
+            .world
+            .random()
+            .longs(10_000, 2, 1L << 50)
+            .mapToObj(time -> "t v=10i " + time)
+            .collect(Collectors.joining("\n"));
+    assertThat(stage.await(client.write(DATABASE, lines)).status()).isEqualTo(503);
+    stage.world.runFor(Duration.ofSeconds(5));
   }
 
   /** Why those queries wait: a seal may yet keep the write. */

@@ -95,6 +95,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
     this.segments =
         new SegmentRoller(
             loop,
+            network,
             coordinator,
             new DiskSearch(network, coordinator, lease),
             lease,
@@ -341,6 +342,11 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
     for (; acknowledgedEnd < entry; acknowledgedEnd++) {
       backlog.replace(acknowledgedEnd, EntryFormat.encode(lease, acknowledgedEnd, List.of()));
     }
+    failAppendsBefore(entry);
+  }
+
+  @Override
+  public void failAppendsBefore(long entry) {
     while (!appends.isEmpty() && appends.element().entry() < entry) {
       Append append = appends.remove();
       held.add(append.result(), WITHDRAWN, append.since());

@@ -287,7 +287,8 @@ public final class DiskNode {
             CompletableFuture.completedFuture(logs.pressureOn(lease));
         case DiskRequest.ConfirmLogs confirm ->
             CompletableFuture.completedFuture(gate.confirm(confirm));
-        case FenceLog fence -> gate.fence(fence);
+        case FenceLog fence ->
+            gate.fence(fence).thenApply(tail -> tail.with(withdrawals.of(fence.lease())));
         case ReadRecords read -> logs.read(read);
         case DiskRequest.ReadRecordsTogether(var reads) ->
             logs.read(reads).thenApply(DiskRequest.Pages::new);

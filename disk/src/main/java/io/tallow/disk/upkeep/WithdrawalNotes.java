@@ -45,6 +45,10 @@ public final class WithdrawalNotes {
     return List.copyOf(notes);
   }
 
+  public List<Withdrawal> of(long lease) {
+    return notes.stream().filter(note -> note.lease() == lease).toList();
+  }
+
   public CompletableFuture<Done> add(Withdrawal note) {
     notes.add(note);
     return loop.offload(() -> {

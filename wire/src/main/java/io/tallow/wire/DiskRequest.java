@@ -109,20 +109,9 @@ public sealed interface DiskRequest<R> extends Request<R> {
       long intactEnd,
       long endEntry,
       @Since(value = 5, hint = true) @Nullable List<Long> earlierBoots,
-      @Since(value = 7, hint = true) long acknowledgedEnd,
-      @Since(7) @Nullable List<Withdrawal> withdrawals) {
+      @Since(value = 7, hint = true) long acknowledgedEnd) {
     public Tail(long bootId, long intactEnd, long endEntry) {
       this(bootId, intactEnd, endEntry, null, 0);
-    }
-
-    public Tail(long boot, long intact, long end, @Nullable List<Long> boots, long acknowledged) {
-      this(boot, intact, end, boots, acknowledged, null);
-    }
-
-    public Tail with(List<Withdrawal> notes) {
-      return notes.isEmpty()
-          ? this
-          : new Tail(bootId, intactEnd, endEntry, earlierBoots, acknowledgedEnd, notes);
     }
 
     /** Whether the folder is the one that a boot wrote to, though perhaps an older copy of it. */

@@ -196,16 +196,9 @@ public final class LogSealer implements LogRecovery {
 
     CompletableFuture<Segment> secureTail(List<NodeIdentity> spares) {
       // A damaged entry stays in the log, and holds up the seal, unless nobody was promised it.
-      long held =
+      long end =
           Math.max(
               longest(Tail::intactEnd), Math.min(longest(Tail::endEntry), acknowledgedBound()));
-      // A writer acknowledges nothing after a note until it has opened a later segment.
-      long end =
-          tails.values().stream()
-              .flatMap(tail -> Stream.ofNullable(tail.withdrawals()).flatMap(List::stream))
-              .filter(note -> note.endEntry() > open.firstEntry())
-              .mapToLong(note -> Math.max(firstEntry, note.firstEntry()))
-              .reduce(held, Math::min);
       tails.forEach((replica, tail) -> {
         if (tail.intactEnd() >= end) {
           holders.add(replica);

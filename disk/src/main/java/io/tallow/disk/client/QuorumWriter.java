@@ -95,7 +95,6 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
     this.segments =
         new SegmentRoller(
             loop,
-            network,
             coordinator,
             new DiskSearch(network, coordinator, lease),
             lease,
@@ -342,11 +341,6 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
     for (; acknowledgedEnd < entry; acknowledgedEnd++) {
       backlog.replace(acknowledgedEnd, EntryFormat.encode(lease, acknowledgedEnd, List.of()));
     }
-    failAppendsBefore(entry);
-  }
-
-  @Override
-  public void failAppendsBefore(long entry) {
     while (!appends.isEmpty() && appends.element().entry() < entry) {
       Append append = appends.remove();
       held.add(append.result(), WITHDRAWN, append.since());

@@ -2,21 +2,14 @@ package io.tallow.disk.client;
 
 import io.tallow.wire.CoordinatorRequest.Disks;
 import io.tallow.wire.CoordinatorRequest.RollSegment;
-import io.tallow.wire.DiskRequest.AppendStatus;
-import io.tallow.wire.DiskRequest.ConfirmOpen;
-import io.tallow.wire.DiskRequest.NoteWithdrawal;
-import io.tallow.wire.DiskRequest.Withdrawal;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.OpenLog;
 import io.tallow.wire.Segment;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
-import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +37,6 @@ final class SegmentRoller {
 
     void withdrewBefore(long entry);
 
-    void failAppendsBefore(long entry);
-
     void rolled();
 
     void fenced();
@@ -57,7 +48,6 @@ final class SegmentRoller {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   private final Loop loop;
-  private final Network network;
   private final CoordinatorClient coordinator;
   private final DiskSearch search;
   private final long lease;
@@ -79,7 +69,6 @@ final class SegmentRoller {
 
   SegmentRoller(
       Loop loop,
-      Network network,
       CoordinatorClient coordinator,
       DiskSearch search,
       long lease,
@@ -87,7 +76,6 @@ final class SegmentRoller {
       LongSupplier acknowledgedEnd,
       BiFunction<Segment, NodeIdentity, ReplicaStream> newStream) {
     this.loop = loop;
-    this.network = network;
     this.coordinator = coordinator;
     this.search = search;
     this.lease = lease;
@@ -159,29 +147,22 @@ final class SegmentRoller {
     }
     rolling = true;
     if (writer.isStuck()) {
-      withdraw();
+      withdrawIfTheCoordinatorAnswers();
     } else {
       searchForDisks();
     }
   }
 
-  /** A seal hears of a note that a quorum has synced before its fence, as it does of an entry. */
-  private void note(Segment open, Withdrawal note, NodeIdentity disk, Set<NodeIdentity> noted) {
-    if (closed || committed.segment().id() != open.id()) {
-      return;
-    }
-    network
-        .call(disk.address(), new NoteWithdrawal(note, disk.name()), PAUSE)
-        .thenCompose(
-            _ -> network.call(disk.address(), new ConfirmOpen(lease, disk.bootId()), PAUSE))
-        .whenComplete((status, failure) -> {
-          if (failure != null) {
-            loop.schedule(PAUSE, () -> note(open, note, disk, noted));
-          } else if (status != AppendStatus.FENCED
-              && status != AppendStatus.RESTARTED
-              && noted.add(disk)
-              && noted.size() >= open.syncsNeeded()) {
-            writer.failAppendsBefore(note.endEntry());
+  /** Without a coordinator, a withdrawal would keep writes waiting even once there is room. */
+  private void withdrawIfTheCoordinatorAnswers() {
+    coordinator
+        .call(new RollSegment(committed.segment()), PAUSE)
+        .whenComplete((_, failure) -> {
+          if (failure == null && !closed && writer.isStuck()) {
+            withdraw();
+          } else {
+            lastSearchAt = loop.nanoTime();
+            tryAgainLater();
           }
         });
   }
@@ -193,9 +174,6 @@ final class SegmentRoller {
     Segment withdrawn = Segment.ofWithdrawn(open.id() + 1, lease, acknowledgedEnd.getAsLong(), end);
     Segment next =
         new Segment(open.id() + 2, lease, end, Segment.OPEN, open.replicas(), open.quorum());
-    Set<NodeIdentity> noted = new HashSet<>();
-    var note = new Withdrawal(lease, withdrawn.firstEntry(), end);
-    open.replicas().forEach(disk -> note(open, note, disk, noted));
     commit(
         new RollSegment(next, withdrawn),
         () -> {

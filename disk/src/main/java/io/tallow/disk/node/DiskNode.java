@@ -287,8 +287,7 @@ public final class DiskNode {
             CompletableFuture.completedFuture(logs.pressureOn(lease));
         case DiskRequest.ConfirmLogs confirm ->
             CompletableFuture.completedFuture(gate.confirm(confirm));
-        case FenceLog fence ->
-            gate.fence(fence).thenApply(tail -> tail.with(withdrawals.of(fence.lease())));
+        case FenceLog fence -> gate.fence(fence);
         case ReadRecords read -> logs.read(read);
         case DiskRequest.ReadRecordsTogether(var reads) ->
             logs.read(reads).thenApply(DiskRequest.Pages::new);

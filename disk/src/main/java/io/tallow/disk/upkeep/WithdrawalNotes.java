@@ -45,10 +45,6 @@ public final class WithdrawalNotes {
     return List.copyOf(notes);
   }
 
-  public List<Withdrawal> of(long lease) {
-    return notes.stream().filter(note -> note.lease() == lease).toList();
-  }
-
   public CompletableFuture<Done> add(Withdrawal note) {
     notes.add(note);
     return loop.offload(() -> {

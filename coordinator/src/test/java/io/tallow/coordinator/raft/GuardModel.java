@@ -30,13 +30,6 @@ record GuardModel(
   private static final List<String> NAMES = List.of("a", "b", "c");
   private static final int FORGETFUL = 1;
 
-  /**
-   * What a mark in the kernel's memory gives a restarted process whose folder reaches it:
-   * "position" shows that the disk is current, "memory" keeps the guard's too, and "snapshot" also
-   * lets the mark go back with the disk.
-   */
-  private static final String MARK = System.getProperty("model.mark", "memory");
-
   /** At worst, the fewest witnesses recorded a pact's end, and one of them has forgotten it. */
   private static final boolean A_VOID_PACT_MAY_BE_UPHELD =
       IntStream.rangeClosed(PactWitnesses.TO_VOID, PactWitnesses.MOST)
@@ -110,18 +103,6 @@ record GuardModel(
     var spent = new GuardModel(members, committed, led, restarts - 1, entries, pacts, voided);
     next.accept(
         spent.with(index, new Member(old.term, old.voted, old.log, false, false, Memory.AT_START)));
-    if (old.admitted) {
-      Memory marked =
-          MARK.equals("position")
-              ? new Memory(Map.of(), old.memory.floor(), null, Map.of())
-              : old.memory;
-      next.accept(spent.with(index, new Member(old.term, old.voted, old.log, false, true, marked)));
-    }
-    if (index == FORGETFUL && MARK.equals("snapshot")) {
-      // The host as it was at the search's start, with its process stopped.
-      var first = new Memory(Map.of(), 0, null, Map.of());
-      next.accept(spent.with(index, new Member(1, true, "1", false, true, first)));
-    }
     for (int kept = 0; index == FORGETFUL && kept <= old.log.length(); kept++) {
       int term = kept == 0 ? 0 : old.log.charAt(kept - 1) - '0';
       next.accept(

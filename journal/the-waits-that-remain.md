@@ -34,6 +34,7 @@ We tried the second way, by taking the wait out. The simulator's sum went from 1
 
 Where a quorum of disks is merely full, each could still store [a note of the withdrawal](withdrawing-entries.md). But at cluster version 5 the next leader may run 0.5.0, whose seal reads no notes.
 Disks that hide the noted entry do not help, since the seal takes the longest log, and one replica may have been rolled back or run 0.5.0. So this case can be ended safely, but only by a cluster version that shuts out 0.5.0.
+[An attempt](the-waits-that-safety-needs.md#full-disks-without-the-coordinators) ended the wait of queries, but stopped writes.
 
 ## Before cluster version 5
 

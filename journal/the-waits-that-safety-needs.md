@@ -22,7 +22,7 @@ The refusal alone [was not enough](bugs/a-rejecting-firewall-left-two-coordinato
 | A pact after 2 s, with four witnesses | Chosen |
 | No delay at all | A late poll would then bind two members to shun a sound third. |
 | [Seats](two-coordinators-of-three.md) | They close the gap, but every commit waits for the slower follower. |
-| A restarted process proves its disk current, by a mark in its kernel's memory | Not built. It covers no reboot, and a snapshot of a machine's memory defeats it. |
+| A restarted process proves its disk current, by a mark in its kernel's memory | [Searched, and unsafe](#the-mark) |
 
 The 2 s have [since become half a second](bugs/a-pact-waited-for-a-silent-peer.md), and a pact no longer waits for calls to C.
 
@@ -33,7 +33,22 @@ The 2 s have [since become half a second](bugs/a-pact-waited-for-a-silent-peer.m
 | Entry n was never proposed | Up to n − 1 | Up to n − 1 | Nothing |
 | B and C committed n, and B's disk was rolled back | Up to n − 1 | Up to n − 1 | Nothing |
 
-To tell these apart, a third party must hear of each commit or of each member's absence before the commit counts. The arbiter is that party, and seats are the same at a higher price. So after a reboot, the wait is needed while a commit takes only two voters. Where only B's process has restarted, the mark above could end it, and that is still not built.
+To tell these apart, a third party must hear of each commit or of each member's absence before the commit counts. The arbiter is that party, and seats are the same at a higher price. So after a reboot, the wait is needed while a commit takes only two voters.
+
+### The mark
+
+Where only B's process has restarted, its kernel could remember what the folder must hold. We added such a mark to `GuardModel`, and searched every state. The change and its revert are in the history.
+
+| The mark holds | Result |
+|---|---|
+| The term, the vote and the log's end | **Two leaders in one term.** The member counts as current, but has forgotten its promise to shun a peer. |
+| Those, and all pacts and promises | Safe in 2,952,327 states, if only disks go back |
+| The same, and a snapshot of the host includes its memory | **Two leaders in one term** |
+
+The last case is an ordinary precaution: stop the coordinator, take a snapshot of the running machine, and later go back to it. Today's rule survives that, since the process starts afterwards and trusts nothing.
+Any other proof that is kept on B's host goes back with that host too, and so does the monotonic clock by which a mark could expire. The mark would thus end a wait by allowing a loss, and we left it out.
+
+Disk nodes could witness each election in place of each commit. A leader that has not restarted could then rule out a commit by B and C. We did not build that: it helps only if both B and C were followers, and every election would need disk nodes.
 
 ## A silent replica beside a restarted one
 
@@ -61,8 +76,19 @@ A write is on one disk of its log, the others are full, and no coordinator runs.
 A query that shows it would be wrong if that one disk were lost. Only a record that outlives both the owner and that disk can decide, and neither the other disks nor the coordinators can take one.
 `WithdrawnWritesTest.noQueryMissesAWriteThatCannotBeWithdrawn` shows the first half.
 
-That proves the wait for disks whose syncs fail, which is the case of the test that is expected to fail. Disks that are merely full can still create an empty file, so a quorum of them could record a withdrawal, if the seal read such notes.
-That was not built. In its simple form the writer could acknowledge nothing more until the coordinators returned, even once there was room, so it would trade one region's queries for a whole node's writes.
+That proves the wait for disks whose syncs fail (`queriesGoOnWithoutTheCoordinatorsToo`).
+
+**Disks that are merely full** can still create an empty file, so there the wait is not needed for safety. We built a withdrawal without coordinators, and reverted it.
+The writer syncs a note on a quorum of replicas, checks that each is still unfenced, and then lets queries go on. Each replica repeats its notes when it is fenced, and the seal ends the log at the first.
+
+| In `WithdrawnWritesTest`, with no coordinator | Today | With notes |
+|---|---|---|
+| A query while the disks are full (`orIfTheDisksAreMerelyFull`) | 503 | Right |
+| A write once they have room (`roomAloneEndsThatWaitAndWritesGoOn`) | Stored | **503** |
+
+A seal that ends at the note would drop any later entry, so the writer can acknowledge nothing until a coordinator has recorded the gap. Today either room or a coordinator ends the wait. With notes, all of that node's writes need both.
+To go on writing, the writer would need a gap that the catalog does not know. Seals would have to return several segments, and checkpoints and moves, which read a live log by the catalog's segments, would have to wait for that record.
+We did not attempt that change to S8, S12 and S26.
 
 ## A full disk that cannot take a log's last entries
 

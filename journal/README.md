@@ -282,6 +282,7 @@ These are roughly in order of time. For the present design, start with [the cost
 - [Scenarios for the rules that 0.7.0 changed](scenarios-for-changed-rules.md)
 - [Three generic checks](three-generic-checks.md)
 - [Pages that disagreed](pages-that-disagreed.md)
+- [Promises that had gained exceptions](promises-that-gained-exceptions.md)
 
 ## Figures
 

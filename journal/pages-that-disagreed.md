@@ -10,7 +10,7 @@ The check was by reading, and nothing was run for it. Where a class is named, th
 | Copies | `3/4` falls back to two syncs by the hosts that have disk nodes, and not by those that are usable (`LogQuorums`, `CatchingUp`) | configuration |
 | Expired rows are never shown | By the cluster's time, which on a lone host can lag | expiry |
 | One wrong clock; clocks may show any time | A lone host believes a minute at once, and an hour after a day (`LoneClock`). Expiry is the exception. | guarantees |
-| The limits of 30 s and 60 s | The promises now lead to their exceptions, which include hundreds of small hosts | guarantees |
+| The limits of 30 s and 60 s | The promises now lead to their exceptions. Adding hundreds of small hosts to those [was undone](promises-that-gained-exceptions.md). | guarantees |
 | The good lines of a 400 are durable | An ambiguous string also costs the lines in doubt, though no longer all later ones | http |
 | A block's corrections | The 100,000 values are what a user meets. The 500,000 are the coordinators' backstop (`NetRows`). | limits |
 | Awaited locks | 50,000 in a database (`LockWaiters`) | limits |

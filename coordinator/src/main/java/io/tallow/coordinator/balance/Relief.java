@@ -76,7 +76,7 @@ public final class Relief {
   }
 
   public void start() {
-    term.schedule(cures.period(), this::round);
+    term.schedule(MoveBudget.period(state.regions()), this::round);
   }
 
   private void round() {

@@ -7,7 +7,6 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
-import io.tallow.coordinator.state.Regions;
 import io.tallow.procedure.Executor;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Submission;
@@ -33,7 +32,6 @@ import java.util.stream.Stream;
 public final class MoveBudget {
   private static final Duration SHORTEST_PERIOD = Duration.ofMillis(100);
   private static final int LEASES_A_PERIOD = 700;
-  private static final int OPENINGS_A_PERIOD = 8192;
 
   /** The requests that waited for it go first. */
   private static final Duration AFTER_A_FAILOVER = Duration.ofSeconds(1);
@@ -105,12 +103,11 @@ public final class MoveBudget {
   }
 
   /**
-   * How often counts are renewed, which looks at many leases and at every region that is opening.
-   * The leader never learns when an heir is full.
+   * How often counts are renewed, which looks at many leases. The leader never learns when an heir
+   * is full.
    */
-  static Duration period(Regions regions) {
-    return SHORTEST_PERIOD.multipliedBy(
-        1 + regions.countOwners() / LEASES_A_PERIOD + regions.countOpening() / OPENINGS_A_PERIOD);
+  Duration period() {
+    return SHORTEST_PERIOD.multipliedBy(1 + state.regions().countOwners() / LEASES_A_PERIOD);
   }
 
   /** Takes stock. A node is not at ease while it opens regions that were not its cures. */

@@ -76,7 +76,7 @@ public final class Relief {
   }
 
   public void start() {
-    term.schedule(MoveBudget.period(state.regions()), this::round);
+    term.schedule(cures.period(), this::round);
   }
 
   private void round() {

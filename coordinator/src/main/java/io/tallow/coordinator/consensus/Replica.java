@@ -6,21 +6,10 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The state machine that a {@link Consensus} feeds. Every method but {@link #prepare} is called on
- * the node's loop.
- */
+/** The state machine that a {@link Consensus} feeds. Every method is called on the node's loop. */
 public interface Replica {
   /** Applies the next committed entry. Entries of the protocol's own are not passed on. */
   void apply(byte[] entry);
-
-  /**
-   * Does on the caller's thread whatever part of {@link #apply} needs no state, and returns the
-   * rest for the loop.
-   */
-  default Runnable prepare(byte[] entry) {
-    return () -> apply(entry);
-  }
 
   /** This member leads the term, and every entry of earlier terms has been applied. */
   void lead(long term);

@@ -57,9 +57,6 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   private static final Duration WARNING_LIMIT = Duration.ofSeconds(2);
 
-  /** A decoded entry is several times as large, and hundreds may wait for the loop. */
-  private static final int MOST_BYTES_DECODED_AHEAD = 16 << 10;
-
   private final Environment environment;
   private final CoordinatorConfig config;
   private final Consensus consensus;
@@ -80,7 +77,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   private @Nullable SpareState spare;
 
-  private volatile @Nullable Leader leader;
+  private @Nullable Leader leader;
   private long term;
 
   /** Rises whenever it gives up leading, or waiting to. */
@@ -231,34 +228,13 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     return ArbiterSite.isWellPlaced(new FailureDomains(committed.cluster(), config.copies()));
   }
 
-  /** After a start, decoding was most of the replay that every host waits for. */
-  @Override
-  public Runnable prepare(byte[] bytes) {
-    Entry decoded =
-        leader == null && bytes.length <= MOST_BYTES_DECODED_AHEAD ? tryToDecode(bytes) : null;
-    return () -> apply(bytes, decoded);
-  }
-
-  /** The loop meets a failure again, after the earlier entries, and stops the node. */
-  private static @Nullable Entry tryToDecode(byte[] bytes) {
-    try {
-      return Codec.decode(bytes, Entry.class);
-    } catch (RuntimeException unreadable) {
-      return null;
-    }
-  }
-
   @Override
   public void apply(byte[] bytes) {
-    apply(bytes, null);
-  }
-
-  private void apply(byte[] bytes, @Nullable Entry decoded) {
     logArrived.complete(Done.DONE);
     Leader current = leader;
     // The leader's two copies of the state thus share their schemas.
-    Entry known = current == null ? decoded : current.proposed(bytes);
-    Entry entry = known != null ? known : Codec.decode(bytes, Entry.class);
+    Entry own = current == null ? null : current.proposed(bytes);
+    Entry entry = own != null ? own : Codec.decode(bytes, Entry.class);
     boolean isApplied = archivist.apply(entry, bytes, current == null ? _ -> {} : current::touched);
     raiseStamp();
     if (current == null) {

@@ -156,8 +156,9 @@ final class ReplicaFeed extends BaseStateMachine {
       }
     }
     if (Entries.isForReplica(entry)) {
+      byte[] body = Entries.body(entry);
       parts.clear();
-      enqueue(replica.prepare(Entries.body(entry)));
+      enqueue(() -> replica.apply(body));
     } else if (Entries.isPart(entry)) {
       parts.add(Entries.body(entry)).ifPresent(whole -> enqueue(() -> replica.apply(whole)));
     } else if (Entries.admits(entry, bootId)) {

@@ -285,11 +285,7 @@ public final class Regions {
     return openingByOwner.list(lease, Slot::region);
   }
 
-  public int countOpening() {
-    return openingByOwner.keys().stream().mapToInt(openingByOwner::count).sum();
-  }
-
-  /** Those of all leases, in their order. */
+  /** The same for all leases, in their order. */
   public List<Region> opening() {
     return openingByOwner.keys().stream()
         .sorted()

@@ -248,6 +248,7 @@ These are roughly in order of time. For the present design, start with [the cost
 - [Sixty hosts with deputies](sixty-hosts-with-deputies.md)
 - [Tenants in few cells](tenants-in-few-cells.md)
 - [The leader under stolen time](the-leader-under-stolen-time.md)
+- [The leader's cold start](the-leaders-cold-start.md)
 - [Three hundred hosts](three-hundred-hosts.md). **Partly superseded** (its figures) by [Three hundred hosts again](three-hundred-hosts-again.md).
 - [Three hundred hosts again, and where their time goes](three-hundred-hosts-again.md)
 - [480 hosts](four-hundred-and-eighty-hosts.md)

@@ -63,4 +63,4 @@ A phase gives the seconds from the restart until half, 90% and all had finished.
 4. A host, a rack and the leader kept their 30 s. **The blackout missed its 60 s** for one of 60 probed tenants, and the target of 30 s for all. We [mended the cause of the slowest openings](bugs/a-rescue-went-to-a-host-that-was-still-opening.md), but have not run that on real hosts.
 5. **Moves did not come to rest.** There were 9,953 in 12 minutes. They fell from 2,122 a minute to 442, and rose again with the faults. 2,700 took regions off hosts in doubt, and 1,860 brought regions back. These machines never stopped stealing time, so the run cannot show whether moves end in calm.
 
-**What stands in the way** is the leader's cold start. Its one loop restores the catalog and then commits a thousand failovers while every host waits.
+**What stands in the way** is [the leader's cold start](the-leaders-cold-start.md). Its one loop restores the catalog and then commits a thousand failovers while every host waits.

@@ -15,8 +15,8 @@ The 16 cores had a load of 90 to 170 from other work, so the elapsed times vary 
 |---|---|---|
 | Restoring the snapshot | 0.6 to 0.7 | Three quarters decode what is not packed, such as leases and procedures' results. Other threads unpack the tables and regions. |
 | The election | None | It ends during the restore |
-| Replaying the log | 0.9 to 1.1 | 56% decodes entries, 25% applies them, and 10% applies them to the spare state |
-| From leading until 90% of the failovers have committed | 2.1 to 2.5 | 33% applies the assignments, to the working state and again to the committed one. `Relief` takes 11%, and granting leases 5%. No other part has a tenth. |
+| Replaying the log | 0.9 to 1.1 | 61% decodes entries, 27% applies them, and 10% applies them to the spare state |
+| From leading until 90% of the failovers have committed | 2.1 to 2.5 | 32% applies changes, mostly assignments, to the working state and again to the committed one. `Relief` takes 11%, and granting leases 5%. No other part has a tenth. |
 
 The failovers commit in three entries, of up to 17,000 changes, so the round trips of Raft hardly count.
 

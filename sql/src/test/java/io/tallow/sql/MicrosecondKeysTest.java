@@ -48,6 +48,23 @@ class MicrosecondKeysTest {
           SELECT power FROM fleet ORDER BY farm, turbine, time, power @ 4 16 8 2 1
           SELECT count(*) FROM (SELECT DISTINCT farm, turbine, time FROM fleet) s @ 5
           SELECT DISTINCT ON (turbine) power FROM fleet ORDER BY turbine, time DESC, power DESC @ 8 2 1
+          SELECT count(DISTINCT time), count(DISTINCT time) FILTER (WHERE power < 8), cardinality(array_agg(DISTINCT time)) FROM fleet @ 2|1|2
+          SELECT count(DISTINCT time) FROM fleet GROUP BY farm, turbine ORDER BY turbine @ 3 1 1
+          SELECT count(DISTINCT time) FROM fleet GROUP BY ROLLUP (farm, turbine) HAVING GROUPING(farm) = 1 @ 2
+          SELECT string_agg(power::text, ',' ORDER BY time, turbine), string_agg(power::text, ',' ORDER BY time) FROM fleet @ 4,2,1,16,8|1,2,4,16,8
+          SELECT string_agg(power::text, ',' ORDER BY time, power) FROM fleet WHERE turbine = 't1' GROUP BY farm, turbine @ 4,16,8
+          SELECT sum(power) FROM fleet WHERE time::time = now()::time @ 7
+          SELECT sum(power) FROM fleet WHERE time::time > now()::time @ 24
+          SELECT sum(power) FROM fleet WHERE time::time IN (now()::time, TIME '00:00:01') @ 7
+          SELECT sum(power) FROM fleet WHERE time::time = ANY (SELECT now()::time) @ 7
+          SELECT sum(power) FROM fleet WHERE now()::time = ANY (ARRAY[time::time]) @ 7
+          SELECT sum(power) FROM fleet WHERE array_position(ARRAY[time::time], now()::time) = 1 @ 7
+          SELECT sum(power) FROM fleet WHERE cardinality(array_remove(ARRAY[time::time], time::time)) = 0 @ 31
+          SELECT sum(power) FROM fleet WHERE cardinality(array_remove(ARRAY[time::time], now()::time)) = 0 @ 7
+          SELECT count(*) FROM fleet a JOIN fleet b ON a.time::time = b.time::time @ 13
+          SELECT count(*) FROM fleet a JOIN fleet b ON a.time::time <= b.time::time @ 19
+          SELECT count(*) FROM fleet a WHERE time::time <= (SELECT min(time::time) FROM fleet) @ 3
+          SELECT sum(power) FROM fleet GROUP BY time::time ORDER BY 1 @ 7 24
           SELECT (SELECT power FROM fleet WHERE turbine = name ORDER BY time DESC, power DESC LIMIT 1) FROM (VALUES ('t1')) v (name) @ 8
           """)
   void rowsOfOneMicrosecondGoTogether(String query, String expected) {

@@ -182,6 +182,10 @@ final class Grouping {
   Node plan(Node rows, List<Expression> conditions, Subqueries subqueries) {
     Map<Column, Expression> keyValues = new LinkedHashMap<>();
     keys.forEach((value, column) -> keyValues.put(column, value));
+    List<Expression> keysOfEverySet =
+        keys.keySet().stream()
+            .filter(key -> sets.stream().allMatch(set -> set.contains(keys.get(key))))
+            .toList();
     Map<Column, Reduction> reduced = new LinkedHashMap<>();
     reductions.forEach((reduction, column) -> {
       Set<Column> read = subqueries.readBy(reduction.inputs());
@@ -193,7 +197,7 @@ final class Grouping {
           column,
           reduction instanceof Reduction.TimeWeighted weighted && gaps.isUsed()
               ? weighted.fillingGaps()
-              : reduction);
+              : new MicrosecondKeys(scope, rows).within(keysOfEverySet, reduction));
     });
     var group = new Node.Group(gaps.restrict(rows, conditions), keyValues, reduced);
     GroupingSets all = sets.size() > 1 ? new GroupingSets(scope, sets) : null;

@@ -10,6 +10,7 @@ import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Microseconds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.plan.Reductions;
 import java.util.ArrayList;
@@ -46,16 +47,60 @@ record MicrosecondKeys(MicrosecondRule rule, Node rows) {
     return new Node.Group(rows, keys, reductions);
   }
 
+  /** An aggregate's own DISTINCT and ORDER BY, in groups that have these keys. */
+  Reduction within(List<Expression> keys, Reduction reduction) {
+    return switch (reduction) {
+      case Reduction.Plain(var function, var inputs, boolean distinct)
+          when distinct && function == Aggregate.Function.COUNT && isCut(inputs.getFirst(), keys) ->
+          reduction.withInputs(List.of(Microseconds.cut(inputs.getFirst())));
+      case Reduction.Collected all when all.distinct() ->
+          isCut(all.inputs().getFirst(), keys) ? all.withInputs(timesCut(all.inputs())) : all;
+      case Reduction.Collected all -> sorted(keys, all);
+      default -> reduction;
+    };
+  }
+
+  private static List<Expression> timesCut(List<Expression> values) {
+    return Expressions.map(
+        values, each -> Microseconds.holdsNanoseconds(each.type()) ? Microseconds.cut(each) : each);
+  }
+
+  private Reduction sorted(List<Expression> keys, Reduction.Collected all) {
+    List<Expression> inputs = new ArrayList<>(all.inputs());
+    List<RowOrder> written =
+        all.order().stream()
+            .map(key -> new RowOrder(inputs.get(key.column()), key.descending(), key.nullsFirst()))
+            .toList();
+    List<RowOrder> compared = order(keys, written);
+    if (compared.equals(written)) {
+      return all;
+    }
+    List<Plan.SortKey> order = new ArrayList<>();
+    for (RowOrder each : compared) {
+      if (!inputs.contains(each.key())) {
+        inputs.add(each.key());
+      }
+      order.add(
+          new Plan.SortKey(
+              inputs.indexOf(each.key()), each.key().type(), each.descending(), each.nullsFirst()));
+    }
+    return new Reduction.Collected(inputs, order, false);
+  }
+
   List<Expression> partition(List<Expression> keys) {
     return Expressions.map(keys, key -> isCut(key, keys) ? Microseconds.cut(key) : key);
   }
 
   /** Nanoseconds decide only between rows that agree in all else. */
   List<RowOrder> order(List<RowOrder> written) {
+    return order(List.of(), written);
+  }
+
+  private List<RowOrder> order(List<Expression> groupKeys, List<RowOrder> written) {
     List<Expression> keys = Expressions.keys(written);
     List<Expression> compared = new ArrayList<>(keys);
     for (int i = 0; i + 1 < keys.size(); i++) {
-      if (isCut(keys.get(i), keys.subList(0, i))) {
+      if (isCut(keys.get(i), Expressions.concat(groupKeys, keys.subList(0, i)))) {
         compared.set(i, Microseconds.cut(keys.get(i)));
       }
     }
@@ -80,7 +125,7 @@ record MicrosecondKeys(MicrosecondRule rule, Node rows) {
   }
 
   private boolean isCut(Expression key, Collection<Expression> others) {
-    return key.type().isTimestamp()
+    return Microseconds.holdsNanoseconds(key.type())
         && !rule.ids().keepsKeysExact()
         && rule.covers(key)
         && !isOfOneSeries(key, others)
@@ -116,7 +161,7 @@ record MicrosecondKeys(MicrosecondRule rule, Node rows) {
   }
 
   private static boolean mayHaveNanoseconds(Expression time, Map<Column, Boolean> computed) {
-    if (!time.type().isTimestamp() || Microseconds.isWhole(time)) {
+    if (!Microseconds.holdsNanoseconds(time.type()) || Microseconds.isWhole(time)) {
       return false;
     }
     if (time instanceof Column column) {

@@ -29,8 +29,6 @@ import java.util.Map;
  * <p>The one exception is a comparison with a constant that has nanoseconds, which is exact.
  */
 record MicrosecondRule(Context context, ColumnIds ids) {
-  private static final int LENGTH_IN_MICROSECONDS = "2026-01-05 10:00:00.123456".length();
-
   MicrosecondRule(Scope scope) {
     this(scope.context(), scope.ids());
   }
@@ -38,7 +36,7 @@ record MicrosecondRule(Context context, ColumnIds ids) {
   /** A materialized view's rows are computed once for all clients, so its query stays exact. */
   boolean covers(Expression value) {
     ViewBinder view = context.view();
-    return value.type().element().isTimestamp()
+    return Microseconds.holdsNanoseconds(value.type().element())
         && context.traits().readsMicroseconds()
         && (view == null || view.isPlain());
   }
@@ -151,8 +149,8 @@ record MicrosecondRule(Context context, ColumnIds ids) {
     }
     // A time within the microsecond shows all its zeros.
     Expression text = Calls.cast(Expressions.later(cut(value), 1), TEXT, ZoneOffset.UTC);
-    Expression start =
-        Calls.call(Operation.LEFT, TEXT, text, Calls.integer(LENGTH_IN_MICROSECONDS));
+    String example = (value.type().isTimestamp() ? "2026-01-05 " : "") + "10:00:00.123456";
+    Expression start = Calls.call(Operation.LEFT, TEXT, text, Calls.integer(example.length()));
     return Calls.call(
         Operation.CASE,
         array.type(),
@@ -188,7 +186,9 @@ record MicrosecondRule(Context context, ColumnIds ids) {
   }
 
   private static boolean isFiner(Expression value) {
-    return value instanceof Constant && value.type().isTimestamp() && !Microseconds.isWhole(value);
+    return value instanceof Constant
+        && Microseconds.holdsNanoseconds(value.type())
+        && !Microseconds.isWhole(value);
   }
 
   private static Expression cut(Expression value) {

@@ -51,6 +51,12 @@ final class Alarms {
   /** How long a resolution waits for a second Alertmanager. */
   private static final long STRAGGLER_NANOS = Duration.ofMinutes(10).toNanos();
 
+  /**
+   * A run that ends later than this dates its new rows by its end, since they may be that young.
+   * Prompt runs use their planned moment, so that a FOR of whole periods takes no period more.
+   */
+  private static final long PROMPT_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final int BYTES_OF_AN_ALARM = 512;
 
   /** A result of so few rows has a share of its own, so that no storm can hide its alarms. */
@@ -103,6 +109,12 @@ final class Alarms {
 
     /** On the clock of holds, while its row is missing. */
     @Nullable Long missingSince;
+
+    /** How long after its planned moment the run ended that first found its row. */
+    long lateNanos;
+
+    /** Whether it would have lasted for its FOR, had that run been prompt. */
+    boolean isAlmostDue;
 
     boolean isRefuted;
 
@@ -179,17 +191,19 @@ final class Alarms {
   }
 
   /**
-   * Takes rows that a run has found: their details by their keys. Gives the refusal if some have no
-   * room.
+   * Takes rows that a run has found by {@code endTime}: their details by their keys. Gives the
+   * refusal if some have no room.
    */
-  @Nullable TallowException found(Map<String, String> rows, Run run, long forNanos) {
+  @Nullable TallowException found(Map<String, String> rows, Run run, long endTime, long forNanos) {
+    long lateNanos = forNanos > 0 && endTime - run.time > PROMPT_NANOS ? endTime - run.time : 0;
     TallowException refusal = null;
     for (Map.Entry<String, String> row : rows.entrySet()) {
       try {
         found(
-            alarmOf(row.getKey(), row.getValue(), run.time, rows.size()),
+            alarmOf(row.getKey(), row.getValue(), run.time, lateNanos, rows.size()),
             row.getValue(),
             run,
+            lateNanos,
             forNanos);
       } catch (TallowException full) {
         refusal = full;
@@ -198,7 +212,7 @@ final class Alarms {
     return refusal;
   }
 
-  private Alarm alarmOf(String key, String details, long time, int rows) {
+  private Alarm alarmOf(String key, String details, long time, long lateNanos, int rows) {
     Alarm alarm = byKey.get(key);
     if (alarm != null && alarm.state == State.RESOLVED) {
       if (setting.notifier().anyHas(alarm.resolved)) {
@@ -213,19 +227,20 @@ final class Alarms {
     }
     if (alarm == null) {
       try {
-        alarm = new Alarm(key, details, time, database);
+        alarm = new Alarm(key, details, time + lateNanos, database);
       } catch (TallowException full) {
         if (rows > FEW_ROWS) {
           throw full;
         }
-        alarm = new Alarm(key, details, time, database + " (few)");
+        alarm = new Alarm(key, details, time + lateNanos, database + " (few)");
       }
+      alarm.lateNanos = lateNanos;
       byKey.put(key, alarm);
     }
     return alarm;
   }
 
-  private void found(Alarm alarm, String details, Run run, long forNanos) {
+  private void found(Alarm alarm, String details, Run run, long lateNanos, long forNanos) {
     alarm.sighting = run.sighting;
     alarm.foundAt = run.began;
     alarm.reviewedAt = null;
@@ -233,7 +248,8 @@ final class Alarms {
     alarm.isRefuted = false;
     alarm.exposedUntil = alarm.isEndedElsewhere ? resolutionsLandBy : alarm.exposedUntil;
     alarm.isEndedElsewhere = false;
-    alarm.since = Math.min(alarm.since, run.time);
+    alarm.since = Math.min(alarm.since, run.time + lateNanos);
+    alarm.isAlmostDue = run.time - alarm.since + alarm.lateNanos >= forNanos;
     try {
       alarm.memory.growTo(alarm.bytesWith(details));
       alarm.details = details;
@@ -528,11 +544,13 @@ final class Alarms {
   }
 
   /** Whether a run should come soon, to judge an alarm or to finish with it. */
-  boolean areEnding() {
+  boolean needARunSoon() {
     return byKey.values().stream()
         .anyMatch(alarm ->
             alarm.missingSince == null
-                ? alarm.foundAt == null || alarm.isEndedElsewhere
+                ? alarm.foundAt == null
+                    || alarm.isEndedElsewhere
+                    || (alarm.state == State.PENDING && alarm.isAlmostDue)
                 : !alarm.isHeld() || (alarm.sighting != null && alarm.reviewedAt == null));
   }
 

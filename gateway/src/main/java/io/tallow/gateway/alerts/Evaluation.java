@@ -44,7 +44,7 @@ final class Evaluation implements History.Follower {
   private static final Backoff AFTER_FAILURE =
       Backoff.doubling(Duration.ofSeconds(1), Duration.ofSeconds(30));
 
-  /** How soon an alert with a long period runs again, to finish a resolution. */
+  /** How soon an alert with a long period runs again, to finish a resolution or a FOR. */
   private static final Duration WHILE_ENDING = Duration.ofSeconds(10);
 
   private static final Duration WHILE_HOLDING = Duration.ofMinutes(1);
@@ -352,7 +352,11 @@ final class Evaluation implements History.Follower {
     long time = run.moment.time();
     // Part of a result can raise alarms, though it can end none.
     TallowException refusal =
-        alarms.found(run.findings.rows(), run.moment, run.definition.rule().forNanos());
+        alarms.found(
+            run.findings.rows(),
+            run.moment,
+            router.checkedWallNanos(),
+            run.definition.rule().forNanos());
     audit.giveStarts(alarms);
     if (failure == null) {
       // A result is whole even if its new alarms have no room, and only ending others makes any.
@@ -372,7 +376,7 @@ final class Evaluation implements History.Follower {
 
   /** How long the next run may wait, if that is not only a matter of the alert's period. */
   private @Nullable Duration pause() {
-    if (alarms.areEnding() || ownAlarm.areEnding()) {
+    if (alarms.needARunSoon() || ownAlarm.needARunSoon()) {
       return WHILE_ENDING;
     }
     return alarms.holdsAny() || loop.nanoTime() - awaitsPredecessorUntil < 0 ? WHILE_HOLDING : null;
@@ -467,6 +471,7 @@ final class Evaluation implements History.Follower {
           ownAlarm.found(
               Map.of(key, Labels.write(Map.of("error", error))),
               new Alarms.Run(time, loop.nanoTime(), new Sighting(time, Map.of())),
+              time,
               0);
     }
   }

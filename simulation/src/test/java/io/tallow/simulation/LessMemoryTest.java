@@ -91,6 +91,24 @@ final class LessMemoryTest {
   }
 
   @Test
+  void itReturnsToTheLargeNodeIfThatRestartsAmidItsDrain() {
+    var held = holdAFlush();
+    Stage stage = held.stage;
+    var _ = stage.await(stage.start(new Operation.Drain(held.large)));
+    held.assertStaysFor(Duration.ofSeconds(3));
+
+    stage.killForAWhile(stage.world.machine(held.large), Duration.ofSeconds(5));
+
+    assertThat(stage.world.runUntil(() -> !held.serves(), Duration.ofSeconds(5))).isTrue();
+    assertThat(stage.world.runUntil(held::serves, Duration.ofSeconds(15))).isTrue();
+    stage.cluster.dropStorageCalls((_, _) -> false);
+    stage.world.runFor(Duration.ofSeconds(70));
+    assertThat(stage.run(new Operation.Drain(held.large)).failure()).isNull();
+    assertThat(stage.regionsOn(held.large)).isZero();
+    stage.settle();
+  }
+
+  @Test
   void aDrainGivesItToAnotherLargeNode() {
     var held = holdAFlush();
     Stage stage = held.stage;

@@ -140,14 +140,16 @@ public final class Relief {
 
   /**
    * A node as large as the one that left a log opens its regions without a flush. It has usually
-   * just restarted, so the budget would keep it idle, while the region serves nothing.
+   * just restarted, so the budget would keep it idle, while the region serves nothing. For the same
+   * reason a draining one will do, if no other is as large.
    */
   private @Nullable Long largerThan(Lease owner) {
     return state.leases().all().stream()
         .filter(lease -> lease.isLive() && state.memoryOf(lease) > state.memoryOf(owner))
-        .filter(
-            lease -> fitness.canServe(lease) && !state.isDraining(lease) && state.roomOf(lease) > 0)
-        .max(Comparator.comparingInt(state::memoryOf))
+        .filter(lease -> fitness.canServe(lease) && state.roomOf(lease) > 0)
+        .max(
+            Comparator.comparingInt(state::memoryOf)
+                .thenComparing(lease -> !state.isDraining(lease)))
         .map(Lease::id)
         .orElse(null);
   }

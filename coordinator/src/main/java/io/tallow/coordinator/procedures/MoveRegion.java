@@ -53,11 +53,20 @@ public sealed interface MoveRegion extends Task {
       Lease lease = context.state().leases().findLive(leaseId);
       return lease != null
               && context.fitness().canServe(lease)
-              && !context.state().isDraining(lease)
+              && (!context.state().isDraining(lease) || isLargerWhileHeld(context, region, lease))
               && context.state().roomOf(lease) > 0
               && mayGoTo(context, region, lease)
           ? lease.id()
           : null;
+    }
+
+    /** It may be the only node that can open the region, and serving comes before a drain. */
+    private static boolean isLargerWhileHeld(Context context, Region region, Lease target) {
+      ClusterState state = context.state();
+      Lease owner = state.leases().findLive(region.lease());
+      return region.isFlushHeld()
+          && owner != null
+          && state.memoryOf(target) > state.memoryOf(owner);
     }
 
     void requireTarget(Context context, Region region) {

@@ -347,6 +347,8 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Nanoseconds over PostgreSQL
 
+- [An aggregate counted nanoseconds](an-aggregate-counted-nanoseconds.md) (`MicrosecondKeysTest`)
+- [A time of day missed its row](a-time-of-day-missed-its-row.md) (`MicrosecondKeysTest`)
 - [A bound at 999 nanoseconds](a-bound-at-999-nanoseconds.md) (`StatedMeaningTest`)
 - [A copy refused for integer tags](a-copy-refused-for-integer-tags.md) (`NanosecondsTest`)
 - [A delete by a copied time](a-delete-by-a-copied-time.md) (`NanosecondsTest`)
@@ -396,6 +398,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Import and export
 
+- [An import filled the table without the mark](an-import-filled-the-table-without-the-mark.md) (`ImportExportTest`)
 - [Parquet failed with a `noexec` temporary folder](parquet-failed-with-a-noexec-temporary-folder.md) (`NativeCodeTest`)
 - [An import needed the coordinators](an-import-needed-the-coordinators.md) (`ImportWithoutCoordinatorsTest`, `LaggingGatewayTest`)
 - [An import passed its check, and stopped at a closed time](an-import-stopped-at-a-closed-time.md) (`DeclaredTablesTest`)
@@ -656,6 +659,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Health and failover
 
+- [A drained node left a held region closed](a-drained-node-left-a-held-region-closed.md) (`LessMemoryTest`)
 - [A stuck region kept gateways closed](a-stuck-region-kept-gateways-closed.md) (`LostRegionTest`, `GatewayStartTest`)
 - [A rescue went to a host that was still opening its own regions](a-rescue-went-to-a-host-that-was-still-opening.md) (`RestlessHostsTest`)
 - [Restarts left heirs with too many regions](restarts-left-heirs-with-too-many-regions.md) (`HeirsAfterRestartsTest`)
@@ -827,6 +831,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Alerts
 
+- [A late run let a spike pass `FOR`](a-late-run-let-a-spike-pass-for.md) (`LateRunsTest`)
 - [A burst of alarms jammed a narrow link](a-burst-jammed-a-narrow-link.md) (`AlertLimitsTest`)
 - [A restart after a swap resolved an alarm](a-restart-after-a-swap-resolved-an-alarm.md) (`HeldAlarmsTest`)
 - [A storm's alarms never ended](a-storms-alarms-never-ended.md) (`AlertLimitsTest`)

@@ -12,4 +12,4 @@ A server does not wait for its member to close. Only a start that is refused for
 
 **Fix.** `LocalMember.close` ends the evicting thread first, outside the lock. Ratis has no call for that, so it reads a private field. A cache so large that nothing is evicted would have cost memory for the sake of the last second. The module's tests now run on a thread of their own, so a time-out always ends them, with a thread dump.
 
-**Test.** `StoppingTest` queues both threads behind the lock, and hung before the fix.
+**Test.** `StoppingTest` queues both threads behind the lock, and hung before the fix. With it, the run that had hung stopped 5,540 leaders.

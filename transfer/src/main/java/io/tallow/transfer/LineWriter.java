@@ -27,7 +27,9 @@ final class LineWriter {
     fieldKeys = shape.fields().stream().map(field -> escapeField(field.name()) + "=").toList();
     namesFit =
         shape.time() != null
+            // The parser skips a comment, and a byte order mark.
             && !shape.name().startsWith("#")
+            && !shape.name().startsWith("\uFEFF")
             && fitsName(shape.name())
             && shape.columnNames().stream().allMatch(LineWriter::fitsName);
   }

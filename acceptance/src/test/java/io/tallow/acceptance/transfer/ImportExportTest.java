@@ -506,6 +506,18 @@ class ImportExportTest {
   }
 
   @Test
+  void aNameThatBeginsWithAByteOrderMarkIsAnotherTable() throws IOException {
+    client.execute("d", "CREATE TABLE marked (time TIMESTAMPTZ PRIMARY KEY, power BIGINT)");
+    Path file =
+        Files.writeString(folder.resolve("marked.csv"), "time,power\n2026-01-01T00:00:00Z,2\n");
+
+    tallow("import", file, "--table=\uFEFFmarked");
+
+    assertThat(all("d", "marked").rows()).isEmpty();
+    assertThat(all("d", "\"\uFEFFmarked\"").rows()).hasSize(1);
+  }
+
+  @Test
   void anExportKeepsTheDigitsOfNumerics() throws IOException {
     client.execute("d", "CREATE VIEW exact AS SELECT 1767607200123456790.5 AS n");
     tallow("export", folder.resolve("exact.csv"), "--table=exact");

@@ -39,6 +39,12 @@ final class Client {
     return rows(start(sql));
   }
 
+  /** Runs it as PostgreSQL's protocol does, where a transaction can span several calls. */
+  List<String> runInSession(String sql) {
+    return rows(
+        await(engine.execute(session, await(engine.parse(session, sql)).getFirst(), List.of())));
+  }
+
   /** Runs it as in a batch, where the gateway does all but the simplest steps itself. */
   List<String> runOnGateway(String sql) {
     session.setWaitingRows(session.newTrial(Set.of()));

@@ -94,6 +94,8 @@ final class MemoryBackend implements Backend {
   }
 
   Consumer<ScanPlan> beforeScan = _ -> {};
+  Runnable beforeCompute = () -> {};
+  Runnable afterCompute = () -> {};
 
   void add(int minutesAgo, String farm, String turbine, Double power) {
     rows.add(Arrays.asList(NOW - minutesAgo * Timestamps.MINUTE, farm, turbine, power, -1L, null));
@@ -300,7 +302,10 @@ final class MemoryBackend implements Backend {
 
   @Override
   public <T> CompletableFuture<T> compute(Supplier<T> work) {
-    return CompletableFuture.supplyAsync(work, Runnable::run);
+    beforeCompute.run();
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(work, Runnable::run);
+    afterCompute.run();
+    return result;
   }
 
   @Override

@@ -12,9 +12,11 @@ import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Rows that travel with a block, and that its procedure stores as it commits. */
 public record CarriedRows(RowEffect effect, List<Column> columns, RowValues values) {
@@ -34,12 +36,19 @@ public record CarriedRows(RowEffect effect, List<Column> columns, RowValues valu
   }
 
   public void forEach(Consumer<IntFunction<Constant>> action) {
+    iterator().forEachRemaining(action);
+  }
+
+  /** Decodes each row when it is asked for. */
+  public Iterator<IntFunction<Constant>> iterator() {
     var source = new ByteSource(values.bytes(), 0);
-    for (int row = 0; row < values.count(); row++) {
-      List<Constant> decoded = new ArrayList<>(columns.size());
-      columns.forEach(column -> decoded.add(decode(ValueType.of(column), source)));
-      action.accept(decoded::get);
-    }
+    return IntStream.range(0, values.count()).mapToObj(_ -> decodeRow(source)).iterator();
+  }
+
+  private IntFunction<Constant> decodeRow(ByteSource source) {
+    List<Constant> decoded = new ArrayList<>(columns.size());
+    columns.forEach(column -> decoded.add(decode(ValueType.of(column), source)));
+    return decoded::get;
   }
 
   private static Constant decode(ValueType type, ByteSource source) {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * All that one client may do with the cluster: reads, and also changes, locks and its statement.
  */
 public interface Backend extends ReadBackend {
+  /** A pass over more rows takes milliseconds, and several in one turn would hold up the node. */
+  int FEW_ROWS = 5000;
+
   /** What a statement needs to be allowed on a database. */
   enum Access {
     READ,
@@ -33,6 +36,11 @@ public interface Backend extends ReadBackend {
    * Writes rows whose types fit this version. If one's time or series is refused, none is stored.
    */
   CompletableFuture<?> write(TableSchema table, InsertedRows rows);
+
+  /** Gives a pass over many rows a turn of its own. */
+  default CompletableFuture<?> beforePassOver(InsertedRows rows) {
+    return rows.size() > FEW_ROWS ? nextTurn() : CompletableFuture.completedFuture(rows);
+  }
 
   /** Fails as {@link #write} would now for a row's time, size or series, and stores nothing. */
   default CompletableFuture<?> rehearse(TableSchema table, InsertedRows rows) {

@@ -218,7 +218,10 @@ final class BlockBackend extends ForwardingBackend {
     }
     // No region sees these rows before the commit, so none can say that the catalog is behind.
     CompletableFuture<?> confirmed = drafted == null ? refreshCatalog() : completedFuture(table);
-    return confirmed.thenCompose(_ -> admit(table, rows)).thenRun(() -> carry(table, rows));
+    return confirmed
+        .thenCompose(_ -> admit(table, rows))
+        .thenCompose(_ -> beforePassOver(rows))
+        .thenRun(() -> carry(table, rows));
   }
 
   @Override

@@ -146,6 +146,11 @@ public interface ReadBackend {
   /** Runs heavy work on another thread. Only large sorts and aggregations come here. */
   <T> CompletableFuture<T> compute(Supplier<T> work);
 
+  /** Lets other requests use the session's thread, between two long steps that need it. */
+  default CompletableFuture<?> nextTurn() {
+    return compute(() -> this);
+  }
+
   /** As {@link #compute}, for a statement that may yet turn out to be a repeat. */
   default <T> CompletableFuture<T> parse(Supplier<T> work) {
     return compute(work);

@@ -11,9 +11,12 @@ import io.tallow.model.draft.CarriedRows;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,10 +91,16 @@ public final class WaitingRows implements AutoCloseable {
     }
   }
 
-  private final Map<Long, Map<Map<Integer, Constant>, Row>> byTable = new HashMap<>();
+  private record Unmerged(
+      TableSchema table, CarriedRows rows, Iterator<IntFunction<Constant>> rest) {}
+
+  private record OfTable(Map<Map<Integer, Constant>, Row> byKey, Deque<Unmerged> unmerged) {}
+
+  private final Map<Long, OfTable> byTable = new HashMap<>();
   private final Set<Long> readLater;
   private final Function<TableSchema, List<CarriedRows>> ofBlock;
   private final Reservation memory;
+  private boolean isClosed;
 
   /**
    * It keeps only the rows of tables that are read.
@@ -108,9 +117,40 @@ public final class WaitingRows implements AutoCloseable {
 
   /** Call it on the session's thread before the table's rows are read. */
   void open(TableSchema table) {
-    if (byTable.putIfAbsent(table.id(), new LinkedHashMap<>()) == null) {
-      ofBlock.apply(table).forEach(rows -> rows.forEach(row -> follow(table, rows, row)));
+    if (!byTable.containsKey(table.id())) {
+      Deque<Unmerged> unmerged = new ArrayDeque<>();
+      ofBlock
+          .apply(table)
+          .forEach(rows -> unmerged.add(new Unmerged(table, rows, rows.iterator())));
+      byTable.put(table.id(), new OfTable(new LinkedHashMap<>(), unmerged));
     }
+  }
+
+  /**
+   * Merges about this many more values of the block, and tells whether any are left. A reader calls
+   * it on the session's thread until none are, so that no one turn has to merge them all.
+   */
+  public boolean mergeSome(TableSchema table, long values) {
+    OfTable opened = byTable.get(table.id());
+    long left = values;
+    while (opened != null && !opened.unmerged().isEmpty()) {
+      Unmerged next = opened.unmerged().element();
+      if (!next.rest().hasNext()) {
+        opened.unmerged().remove();
+      } else if (left <= 0) {
+        return true;
+      } else {
+        follow(next.table(), next.rows(), next.rest().next());
+        left -= next.rows().columns().size();
+      }
+    }
+    return false;
+  }
+
+  private Map<Map<Integer, Constant>, Row> merged(TableSchema table) {
+    mergeSome(table, Long.MAX_VALUE);
+    OfTable opened = byTable.get(table.id());
+    return opened == null ? Map.of() : opened.byKey();
   }
 
   /**
@@ -129,7 +169,7 @@ public final class WaitingRows implements AutoCloseable {
   }
 
   public Collection<Row> of(TableSchema table) {
-    return byTable.getOrDefault(table.id(), Map.of()).values();
+    return merged(table).values();
   }
 
   /** Takes a written row, whose values win over earlier ones. */
@@ -138,16 +178,18 @@ public final class WaitingRows implements AutoCloseable {
       open(table);
     }
     if (byTable.containsKey(table.id())) {
+      mergeSome(table, Long.MAX_VALUE);
       written(table, columns, values);
     }
   }
 
   private Row rowAt(TableSchema table, List<Column> columns, IntFunction<Constant> values) {
     return requireNonNull(byTable.get(table.id()))
+        .byKey()
         .computeIfAbsent(
             keyOf(columns, values),
             _ -> {
-              memory.charge(BYTES_PER_ROW);
+              charge(BYTES_PER_ROW);
               return new Row();
             });
   }
@@ -193,7 +235,7 @@ public final class WaitingRows implements AutoCloseable {
 
   /** Takes a row of the table, whose values lose against the waiting ones. */
   public void addStored(TableSchema table, List<Column> columns, IntFunction<Constant> values) {
-    Row row = byTable.getOrDefault(table.id(), Map.of()).get(keyOf(columns, values));
+    Row row = merged(table).get(keyOf(columns, values));
     if (row != null) {
       merge(row, columns, values, false);
       row.stored = Stored.ROW;
@@ -214,7 +256,7 @@ public final class WaitingRows implements AutoCloseable {
     for (int i = 0; i < columns.size(); i++) {
       Constant value = values.apply(i);
       if (value.hasValue() && (wins || row.value(columns.get(i).id()) == null)) {
-        memory.charge(
+        charge(
             BYTES_PER_VALUE
                 + (value.text() == null ? 0 : BYTES_PER_TEXT + 2L * value.asText().length()));
         row.set(columns.get(i).id(), value);
@@ -222,8 +264,16 @@ public final class WaitingRows implements AutoCloseable {
     }
   }
 
+  /** A scan that was planned before the block changed may begin after these rows were closed. */
+  private void charge(long bytes) {
+    if (!isClosed) {
+      memory.charge(bytes);
+    }
+  }
+
   @Override
   public void close() {
+    isClosed = true;
     memory.close();
   }
 }

@@ -15,6 +15,7 @@ import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.Session;
@@ -167,25 +168,34 @@ final class Edits {
   static CompletableFuture<Map<RowKey, List<Constant>>> stored(
       Session session, TableSchema table, Set<RowKey> keys, List<Column> fields) {
     List<Column> columns = Stream.concat(fields.stream(), table.rowKey().stream()).toList();
-    List<Correction.Edit> lookups = keys.stream().map(key -> edit(table, key, null, null)).toList();
-    ScanPlan scan =
-        of(table, List.of(), List.of(), lookups)
-            .where()
-            .scanOf(table)
-            .giving(
-                new ScanPlan.RawRows(
-                    inScan(columns),
-                    List.of(),
-                    ScanPlan.RawRows.NO_LIMIT,
-                    Math.ceilDiv(MOST_VALUES / 10, columns.size())));
+    Supplier<ScanPlan> planning = () -> scanFor(table, keys, columns);
+    CompletableFuture<ScanPlan> planned =
+        keys.size() > Backend.FEW_ROWS
+            ? session.backend().compute(planning)
+            : completedFuture(planning.get());
     Function<List<Constant>, RowKey> keyOf = row -> RowKey.of(columns, row::get);
-    return rowsOf(
-            session,
-            new Plan.Scan(table, scan),
-            List.of(table),
-            row -> keys.contains(keyOf.apply(row)))
+    return planned
+        .thenCompose(scan ->
+            rowsOf(
+                session,
+                new Plan.Scan(table, scan),
+                List.of(table),
+                row -> keys.contains(keyOf.apply(row))))
         .thenApply(rows ->
             rows.stream().collect(Collectors.toMap(keyOf, row -> row.subList(0, fields.size()))));
+  }
+
+  private static ScanPlan scanFor(TableSchema table, Set<RowKey> keys, List<Column> columns) {
+    List<Correction.Edit> lookups = keys.stream().map(key -> edit(table, key, null, null)).toList();
+    return of(table, List.of(), List.of(), lookups)
+        .where()
+        .scanOf(table)
+        .giving(
+            new ScanPlan.RawRows(
+                inScan(columns),
+                List.of(),
+                ScanPlan.RawRows.NO_LIMIT,
+                Math.ceilDiv(MOST_VALUES / 10, columns.size())));
   }
 
   /** Those of any number of keys that have rows, as a set that the caller may change. */

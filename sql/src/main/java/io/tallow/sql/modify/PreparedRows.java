@@ -74,14 +74,20 @@ public final class PreparedRows {
     if (unmatched != null) {
       return completedFuture(this);
     }
-    if (!completion.isNeedless()) {
-      rows = GivenRows.replacing(rows, completion.complete(GivenRows.listOf(rows, targets)));
+    if (completion.isNeedless()) {
+      return matchTimes().thenApply(_ -> this);
     }
-    return matchTimes()
-        .thenCompose(_ ->
-            completion.isNeedless()
-                ? completedFuture(this)
-                : spareExistingRows().thenApply(_ -> this));
+    return beforePass()
+        .thenRun(() ->
+            rows = GivenRows.replacing(rows, completion.complete(GivenRows.listOf(rows, targets))))
+        .thenCompose(_ -> matchTimes())
+        .thenCompose(_ -> beforePass())
+        .thenCompose(_ -> spareExistingRows())
+        .thenApply(_ -> this);
+  }
+
+  private CompletableFuture<?> beforePass() {
+    return session.backend().beforePassOver(rows);
   }
 
   private CompletableFuture<?> matchTimes() {
@@ -165,6 +171,7 @@ public final class PreparedRows {
         ? session.carryAllOrNone(() ->
             new CarriedEdits(session, table)
                 .relyOn(lookedUp, foundStored)
+                .thenCompose(_ -> beforePass())
                 .thenCompose(_ -> store()))
         : store();
   }

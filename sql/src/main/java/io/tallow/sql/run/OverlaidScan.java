@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 final class OverlaidScan implements Pages {
   private static final int LOOKUP_PAGE_ROWS = 1000;
   private static final int KEYS_IN_A_LOOKUP = 5000;
+  private static final int VALUES_IN_A_TURN = 20_000;
 
   private final Execution execution;
   private final WaitingRows waiting;
@@ -77,6 +78,9 @@ final class OverlaidScan implements Pages {
   public CompletableFuture<Page> next() {
     if (stored != null) {
       return stored.next();
+    }
+    if (waiting.mergeSome(table, VALUES_IN_A_TURN)) {
+      return execution.backend().nextTurn().thenCompose(_ -> next());
     }
     return execution
         .work(waiting.of(table).size(), this::rowsInReach)

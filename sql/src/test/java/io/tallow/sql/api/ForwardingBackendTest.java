@@ -12,6 +12,12 @@ final class ForwardingBackendTest {
     assertThat(BlockBackend.class.getMethods())
         .filteredOn(Method::isDefault)
         .extracting(Method::getName)
-        .containsExactlyInAnyOrder("presentVersionOf", "expiryOf", "mayHideRows", "databaseOf");
+        .containsExactlyInAnyOrder(
+            "presentVersionOf",
+            "expiryOf",
+            "mayHideRows",
+            "databaseOf",
+            "nextTurn",
+            "beforePassOver");
   }
 }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future.State;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +45,23 @@ class DearPlansTest {
     world.runFor(Duration.ofSeconds(4));
 
     assertThat(dashboards).hasSize(400).allSatisfy(each -> assertThat(each).isCompleted());
+  }
+
+  /** One pass through these tenants takes longer than the modest one's pauses. */
+  @ParameterizedTest
+  @CsvSource({"50, 1", "50, 2", "200, 1"})
+  void manyTenantsDoNotKeepAModestOneAtTheDoor(int others, int clientsOfEach) {
+    for (int client = 0; client < clientsOfEach * others; client++) {
+      String tenant = "tenant " + client % others;
+      Duration plan = Duration.ofMillis(10 + client % 13);
+      loop.execute(() -> repeatReport(tenant, plan));
+    }
+    world.runFor(Duration.ofSeconds(10));
+
+    List<CompletableFuture<?>> dashboards = askForDashboards(400);
+    world.runFor(Duration.ofSeconds(4));
+
+    assertThat(dashboards.stream().filter(each -> each.state() != State.SUCCESS).count()).isZero();
   }
 
   @Test

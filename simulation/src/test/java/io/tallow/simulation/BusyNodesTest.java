@@ -123,6 +123,33 @@ final class BusyNodesTest {
     assertThat(statuses).containsOnly(200, 204);
   }
 
+  /** Reading a burst takes over a second here, but the gateway catches up before the next. */
+  @Test
+  void aSlowGatewayRefusesNothingOfBurstsThatItCanStoreInTime() {
+    Farm farm = Fleet.create(stage, "tenant", 2).getFirst();
+    stage.stopLoad();
+    stage.cluster.machines().forEach(Machine::warmUp);
+    var client = new HttpClient(stage.cluster);
+    Map<Integer, Integer> statuses = new HashMap<>();
+
+    for (int burst = 0; burst < 4; burst++) {
+      for (int collector = 0; collector < 2000; collector++) {
+        String line = farm.line(1, stage.world.wallNanos());
+        client.send(
+            gateways.getLast(),
+            "POST",
+            "/write?db=tenant",
+            line,
+            reply -> statuses.merge(reply.status(), 1, Integer::sum));
+      }
+      stage.world.runFor(Duration.ofSeconds(6));
+      // The first burst has opened the connections.
+      gateways.getLast().cores().setSlowness(3);
+    }
+
+    assertThat(statuses).isEqualTo(Map.of(204, 8000));
+  }
+
   /** Leaves out the first requests, from which the gateway learns that it stays behind. */
   private List<Integer> statusesAtAGatewayBehindBy(int millis) {
     Farm farm = Fleet.create(stage, "tenant", 2).getFirst();

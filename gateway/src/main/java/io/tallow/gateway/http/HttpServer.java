@@ -52,6 +52,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final Loop loop;
   private final SharedLoop turns;
   private final FirstTurns firstTurns;
+  private final Rounds rounds;
   private final Endpoints endpoints;
   private final BrowserGuard guard;
   private final Authenticator authenticator;
@@ -65,7 +66,6 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final CompletableFuture<Done> drained = new CompletableFuture<>();
   private byte[] scratch = new byte[0];
   private long requests;
-  private long lastRoundNanos;
   private boolean sweeping;
   private BooleanSupplier fit = () -> true;
   private boolean stopping;
@@ -82,6 +82,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     this.loop = loop;
     this.turns = resources.loop();
     this.firstTurns = new FirstTurns(loop, turns);
+    this.rounds = new Rounds(loop);
     this.door = resources.door();
     this.endpoints = endpoints;
     this.guard = guard;
@@ -251,10 +252,8 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   void answer(HttpCall call, HttpConnection from) {
     if (call.endpoint().kind() != Endpoint.Kind.ADMIN) {
       long readAt = now();
-      long roundBefore = lastRoundNanos;
       loop.execute(() -> {
-        lastRoundNanos = now() - readAt;
-        call.job().heldUp(timeLostToRounds(lastRoundNanos, roundBefore));
+        call.job().heldUp(rounds.lostSince(readAt));
         runAfterAnyReset(call, from, from::answered);
       });
       return;
@@ -276,16 +275,6 @@ public final class HttpServer extends ChannelInitializer<Channel> {
                   });
             },
             loop);
-  }
-
-  /**
-   * On a starved host, one round of the loop through its sockets and tasks can take seconds. A
-   * request has just waited for one. Unless that was an exception, it has waited for another in its
-   * socket, unseen, and its refusal would be late by a third. See
-   * journal/bugs/a-starved-gateway-seldom-refused.md.
-   */
-  private static long timeLostToRounds(long round, long roundBefore) {
-    return round + 2 * Math.min(round, roundBefore);
   }
 
   private static Door.Pass charged(Job job, Door.Pass pass) {

@@ -19,6 +19,7 @@ import java.util.concurrent.Future.State;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway whose loop is kept full by statements that are dear to plan. */
 class DearPlansTest {
@@ -51,17 +52,36 @@ class DearPlansTest {
   @ParameterizedTest
   @CsvSource({"50, 1", "50, 2", "200, 1"})
   void manyTenantsDoNotKeepAModestOneAtTheDoor(int others, int clientsOfEach) {
-    for (int client = 0; client < clientsOfEach * others; client++) {
-      String tenant = "tenant " + client % others;
+    fillTheLoop(others, clientsOfEach);
+
+    assertThat(unansweredDashboards()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a turn is charged for all the time that passes, also in a pause of the process",
+      withExceptions = AssertionError.class)
+  void aPauseDuringItsTurnDoesNotGetAModestTenantRefused() {
+    fillTheLoop(50, 1);
+
+    loop.execute(() -> ask("modest", "dashboard", SMALL.plusMillis(200)));
+
+    assertThat(unansweredDashboards()).isZero();
+  }
+
+  private void fillTheLoop(int tenants, int clientsOfEach) {
+    for (int client = 0; client < clientsOfEach * tenants; client++) {
+      String tenant = "tenant " + client % tenants;
       Duration plan = Duration.ofMillis(10 + client % 13);
       loop.execute(() -> repeatReport(tenant, plan));
     }
     world.runFor(Duration.ofSeconds(10));
+  }
 
+  private long unansweredDashboards() {
     List<CompletableFuture<?>> dashboards = askForDashboards(400);
     world.runFor(Duration.ofSeconds(4));
-
-    assertThat(dashboards.stream().filter(each -> each.state() != State.SUCCESS).count()).isZero();
+    return dashboards.stream().filter(each -> each.state() != State.SUCCESS).count();
   }
 
   @Test

@@ -45,6 +45,32 @@ class FairQueueTest {
   }
 
   @Test
+  void aModestTenantsShortTurnsDoNotWaitForManyTenantsLongOnes() {
+    for (int i = 0; i < 50; i++) {
+      keepBusy(job("dear " + i), 8 * MILLI);
+    }
+    serve(1010);
+    Job modest = job("modest");
+    keepBusy(modest, MILLI);
+
+    serve(10);
+
+    assertThat(modest.usedNanos()).isEqualTo(10 * MILLI);
+  }
+
+  @Test
+  void anIdleTenantSavesUpNoMoreThanItsHeadStart() {
+    keepBusy(job("busy"), MILLI);
+    serve(1000);
+    Job late = job("late");
+    keepBusy(late, MILLI);
+
+    serve(100);
+
+    assertThat(late.usedNanos()).isBetween(55 * MILLI, 65 * MILLI);
+  }
+
+  @Test
   void aDebtIsForgottenOnceNobodyWaits() {
     queue.add(job("dear"), turn -> turn.end(1000 * MILLI));
     serve(1);

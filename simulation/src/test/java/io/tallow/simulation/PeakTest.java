@@ -38,7 +38,7 @@ final class PeakTest {
     assertThat(SimulationTest.failuresOf(LongStream.of(SLOWEST), PeakTest::outcomeOf)).isEmpty();
   }
 
-  /** Any change gives each seed a new run, so one of them may miss the minute by chance. */
+  /** Any change gives each seed a new run, so up to three of the 13 may miss it by chance. */
   @Test
   void mostOfThoseRunsCalmDownWithinAMinute() {
     assertThat(overAMinute(busiest(), PeakTest::outcomeOf)).hasSizeLessThanOrEqualTo(3);

@@ -104,3 +104,20 @@ The leader changed 72 times without a fault, perhaps under the check's own heap 
 The coordinators' live heap rose from 60 to 170 MB, and had not clearly levelled off.
 
 **Answer.** Small heaps hold, and the catalog's limit refuses cleanly. The soak shows no loss, but is no pass. It needs repeating on quiet cores, for some hours.
+
+### What the coordinators' heap holds
+
+A later soak of 30 minutes, at 8bb945d51 on 16 shared cores, **passed.** We took a histogram of each coordinator's live heap every 170 s, and found no leak. These are one coordinator's.
+
+| Minute | 3 | 6 | 14 | 20 | 23 | 28 | Bound |
+|---|---|---|---|---|---|---|---|
+| Live heap, MB | 33 | 43 | 52 | 60 | 56 | 67 | |
+| Results of procedures | 10,800 | 21,320 | 25,929 | 32,748 | 32,769 | 37,136 | 15 minutes' worth, 500,000, and for tenants an eighth of the heap |
+| Entries of `system.changes` | 3,868 | 7,599 | 10,803 | 10,802 | 10,806 | 10,793 | 8 MiB |
+| Columns | 1,251 | 1,845 | 3,445 | 4,355 | 4,764 | 5,632 | Those in use, and a cache of 16,384 |
+
+The soak's figure is the sum of three coordinators: 60 MB after a minute, about 185 from the 19th, and 213 at most. Most of the rise is results, with their steps and the entries of their indexes. The load ends about 30 procedures a second.
+A follower has two copies of those indexes, and at times of the results, so the counts jump. The catalog follows the dropped tables that are kept, and the cached part of the Raft log empties at each snapshot.
+
+Results expire after 30 counted steps of 30 s, and a new leader begins its step anew. The leader changed 21 times, so they stayed a few minutes longer. The earlier soak had 72 changes and a rising rate of drops, which would explain why it had not levelled off.
+Of all classes, only columns grew at each reading on both coordinators that we compared. The load keeps making new names, which fill that cache. Why the leader changes is still not known; each histogram stops a coordinator for a full collection.

@@ -706,6 +706,8 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 - [A tenant shed its debt between requests](a-tenant-shed-its-debt-between-requests.md) (`FairQueueTest`)
 - [A starved gateway seldom refused](a-starved-gateway-seldom-refused.md) (`BusyNodesTest`)
+- [A starved gateway refused bursts that it could store](a-starved-gateway-refused-bursts.md) (`BusyNodesTest`)
+- [A large transaction stalled its gateway](a-large-transaction-stalled-its-gateway.md) (`ShortTurnsTest`)
 - [A cursor that got half the memory](a-cursor-that-got-half-the-memory.md) (`MemoryBudgetTest`)
 - [A flush kept a window of every field](a-flush-kept-every-fields-window.md) (`MixedShapesTest`)
 - [A batch that ended with Flush stayed charged](a-flushed-batch-stayed-charged.md) (`PostgresServerTest`)
@@ -725,6 +727,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [One tenant killed a gateway with memory that nobody paid for](kept-memory-that-nobody-paid-for.md) (`TenantMemoryTest`, `PostgresServerTest`)
 - [Last values were gathered for a whole memtable](last-values-of-a-whole-memtable.md) (`LastValuesTest`)
 - [Dear plans got another tenant's dashboards refused](dear-plans-starved-another-tenant.md) (`DearPlansTest`)
+- [A modest tenant waited for fifty others](a-modest-tenant-waited-for-fifty-others.md) (`DearPlansTest`, `FairQueueTest`)
 - [Last values outgrew their cache](last-values-outgrew-their-cache.md) (`KeptTextsTest`)
 - [Listings of procedures killed one leader after another](listings-of-procedures-killed-leaders.md) (`TenantMemoryTest`, `CatalogSizeTest`)
 - [Many cancels stall the gateway](many-cancels-stall-the-gateway.md) (`MemoryCapTest`, `LimitProductsTest`)

@@ -26,7 +26,7 @@ Calm comes no sooner, since the cores are the limit. The table's builds had a ti
 [At full size](../where-a-recovery-spends-its-time.md#with-equal-losses), 658 to 1,054 tries timed out where 0.6.0 had 1,383 to 8,389. That is the gain of all changes together.
 
 **Cost.** A gateway whose rounds stay at 0.8 to 1.1 s, for a reason that refusals do not cure, now refuses writes. It used to store most of them in just under 5 s.
-An outside test then found that bursts pay too. Thousands of collectors wrote at the same moment, to a gateway that shared its core with busy loops. In alternate runs, 0.6.0 refused 0 and 773 of 15,000 writes, and this build 1,663 and 2,469. Of 42,000, they refused 4,172 and 16,961. The likely cause is that up to three rounds are taken off the door's 2.5 s. That is open.
+An outside test then found that bursts pay too. Thousands of collectors wrote at the same moment, to a gateway that shared its core with busy loops. In alternate runs, 0.6.0 refused 0 and 773 of 15,000 writes, and this build 1,663 and 2,469. Of 42,000, they refused 4,172 and 16,961. [A later fix](a-starved-gateway-refused-bursts.md) tells a burst from a lasting lag.
 
 **Left.** A quarter of the time-outs remain. A request that waits for seconds in its socket cannot be answered in time. PostgreSQL's statements do not count the rounds.
 

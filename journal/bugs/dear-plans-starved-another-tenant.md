@@ -19,4 +19,4 @@ The loop's `FairQueue` would have put it first, but never saw the rest.
 | 10, and a gateway with a third of a core | 10 of 489 | 0.12 s |
 | 20, and no added neighbours | 4 of 472 | 0.13 s |
 
-That is the level of 0.6.0. We did not trace the refusals that remain. The door, which comes first, still takes tenants in turn by count.
+That is the level of 0.6.0. [Two more causes](a-modest-tenant-waited-for-fifty-others.md) showed with 50 tenants.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Time-weighted aggregates count no time between a stale marker and the series' next sample. */
 final class StaleMarkersTest extends SqlStage {
@@ -90,16 +92,63 @@ final class StaleMarkersTest extends SqlStage {
   void aFilterOnTheValueIsAnsweredFromAView() {
     String down = "count(*) FILTER (WHERE value = 0)";
     addView(down);
-    run(
-        "INSERT INTO state SELECT to_timestamp(100 + n / 100.0), 'fault', n % 2"
-            + " FROM generate_series(0, 1999) n");
-    awaitUpkeep();
+    addManyRows();
     // The second and third use a template.
     for (int end = 200; end < 215; end += 5) {
       String query = "SELECT %s FROM state WHERE time < to_timestamp(%d)".formatted(down, end);
       assertThat(rows(query)).hasToString("[[1000]]");
       assertThat(rows("EXPLAIN ANALYZE " + query).toString()).containsPattern("Rows read: \\d\\b");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(*) FILTER (WHERE value = 0)",
+        "avg(value) FILTER (WHERE value > 0)",
+        "sum(value) FILTER (WHERE name = 'fault')",
+        "avg(nullif(value, 0))"
+      })
+  void aWeighedSubqueryIsAnsweredFromAView(String value) {
+    addView(value);
+    addManyRows();
+    String query =
+        "SELECT coverage(value, time) FROM (SELECT name, time_bucket('5 s', time) AS time,"
+            + " %s AS value FROM state GROUP BY 1, 2) s".formatted(value);
+    assertThat(rows(query)).isEqualTo(rows("SELECT coverage(value, time) FROM buckets"));
+    assertThat(rows("EXPLAIN ANALYZE " + query).toString()).containsPattern("Rows read: \\d\\b");
+  }
+
+  @Test
+  void aHavingIsAnsweredFromAView() {
+    addView("avg(value)");
+    addManyRows();
+    run("INSERT INTO state VALUES (to_timestamp(0), 'cold', -1), (to_timestamp(500), 'new', 1)");
+    String query = "SELECT name FROM state GROUP BY 1 HAVING avg(value) > 0 ORDER BY 1";
+    assertThat(rows(query)).hasToString("[[fault], [new]]");
+    assertThat(rows("EXPLAIN ANALYZE " + query).toString()).containsPattern("Rows read: 1?\\d\\b");
+  }
+
+  /** The groups are not those of the aggregate's time, so no earlier sample can settle a marker. */
+  @Test
+  void aMarkerThatNoSeriesCanSettleIsRefused() {
+    addView("avg(value)");
+    String query =
+        """
+        SELECT coverage(x, time)::text FROM (VALUES (to_timestamp(0)), (to_timestamp(9))) v (time),
+        (SELECT sum(CASE WHEN value < 0 THEN 0 WHEN name = 'other' THEN value END) AS x FROM state) s
+        """;
+    assertThat(errorOf(query)).contains("cannot tell whose stale markers count");
+    run("INSERT INTO state VALUES (to_timestamp(0), 'other', 1)");
+    assertThat(rows(query.replace("END)", "END) FILTER (WHERE name = 'other')")))
+        .hasToString("[[00:00:09]]");
+  }
+
+  private void addManyRows() {
+    run(
+        "INSERT INTO state SELECT to_timestamp(100 + n / 100.0), 'fault', n % 2"
+            + " FROM generate_series(0, 1999) n");
+    awaitUpkeep();
   }
 
   private void addView(String value) {

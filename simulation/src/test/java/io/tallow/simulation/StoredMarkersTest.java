@@ -8,6 +8,7 @@ import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -178,6 +179,42 @@ final class StoredMarkersTest extends SqlStage {
             rows(
                 "SELECT count(kw) FROM (%s) q"
                     .formatted(query("m", mayBeSample, "GROUP BY 1, name"))));
+  }
+
+  /** Both are stored once, but the FILTER drops a marker and the CASE passes it on. */
+  @ParameterizedTest
+  @ValueSource(strings = {"GROUP BY 1, name", "GROUP BY 1"})
+  void aFilterAndItsCaseKeepTheirOwnMarkers(String grouping) {
+    String twins = "%1$s FILTER (WHERE value > 1)@%2$s";
+    List<String[]> pairs =
+        Stream.of("sum(#)", "avg(#)", "last(#, time)", "stddev(#)", "var_pop(#)")
+            .map(each ->
+                twins
+                    .formatted(
+                        each.replace("#", "value"),
+                        each.replace("#", "CASE WHEN value > 1 THEN value END"))
+                    .split("@", 2))
+            .toList();
+    run(
+        "CREATE MATERIALIZED VIEW old AS "
+            + query("m", String.join(" AS twin, ", pairs.getFirst()), grouping));
+    upgrade();
+    assertThat(rows("SELECT count(kw) FROM old")).isEqualTo(rows("SELECT count(twin) FROM old"));
+    assertThat(answerOf(QUERIES.getFirst().replace("SOURCE", "old")))
+        .contains("make the view again");
+    var softly = new SoftAssertions();
+    for (String[] pair : pairs) {
+      for (int i = 0; i < 2; i++) {
+        run(
+            "CREATE MATERIALIZED VIEW v AS "
+                + query("m", pair[1 - i] + " AS twin, " + pair[i], grouping));
+        compare(softly, "v", pair[i], grouping);
+        awaitUpkeep();
+        compare(softly, "v", pair[i], grouping);
+        run("DROP MATERIALIZED VIEW v");
+      }
+    }
+    softly.assertAll();
   }
 
   private static List<String> all() {

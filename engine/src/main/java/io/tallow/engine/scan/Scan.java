@@ -94,7 +94,7 @@ final class Scan {
 
   /** Whether a rollup might save it work. Last values have a quicker way. */
   boolean mayUseRollups(List<RegionView> views) {
-    if (wholeSeries != null
+    if ((wholeSeries != null && !wholeSeries.onlyFilters())
         || !(plan.output() instanceof ScanPlan.Groups)
         || columns.needsOnlyLast()) {
       return false;

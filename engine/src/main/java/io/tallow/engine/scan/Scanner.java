@@ -143,8 +143,23 @@ public final class Scanner {
     Function<ScanPlan, Scan> scans = scansOf(allotment, later);
     Scan scan = new Scan(columns, allotment, parallelism, latest).feeding(later);
     RollupShortcut shortcut = scan.mayUseRollups(views) ? RollupShortcut.of(plan, views) : null;
-    if (shortcut != null) {
+    if (shortcut != null && later == null) {
       return shortcut.run(views, allotment, this);
+    }
+    if (shortcut != null && !shortcut.isOfMinutes()) {
+      // A view gives all groups at once. Where those do not fit, rows give a few series at a time.
+      Allotment trial = withOwnAccount(allotment);
+      return shortcut
+          .run(views, trial, this)
+          .handle((groups, failure) -> {
+            trial.memory().close();
+            if (failure != null) {
+              return scan.run(views);
+            }
+            allotment.memory().charge(groups.weight() * Long.BYTES * Collector.COPIES);
+            return completedFuture(groups);
+          })
+          .thenCompose(answer -> answer);
     }
     return scan.usesLastValues() && SeriesAhead.areLikely(plan, views)
         ? new SeriesAhead(plan).run(views, allotment.memory(), scans)

@@ -6,6 +6,7 @@ import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
 import io.tallow.model.scan.ScanStatistics;
 import io.tallow.model.scan.SeriesBatch;
+import io.tallow.model.scan.SeriesStep;
 import io.tallow.model.scan.WholeSeriesSteps;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,14 @@ final class WholeSeriesScan {
     this.newSteps = newSteps;
     this.plan = plan;
     this.allotment = allotment;
+  }
+
+  /** Whether the steps only test groups, as HAVING does, which may then come in any order. */
+  boolean onlyFilters() {
+    var work = (ScanPlan.WholeSeries) plan.output();
+    return work.weighing() == null
+        && work.gaps() == null
+        && work.allSteps().stream().allMatch(SeriesStep.Filter.class::isInstance);
   }
 
   /** Returns where one more worker sends the first output for whole series. */

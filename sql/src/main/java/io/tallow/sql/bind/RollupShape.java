@@ -28,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,15 +110,22 @@ final class RollupShape {
   /** Gives each part that a stale marker can leave null, with its aggregate's input. */
   private void forEachNullablePart(BiConsumer<Aggregate, Expression> action) {
     for (Reduction reduction : group.reductions().values()) {
-      List<Aggregate> parts = partsOf(reduction);
-      for (Aggregate part : parts) {
-        if (part.function() != Aggregate.Function.COUNT
-            && part.input() != null
-            && part.input().equals(parts.getFirst().input())) {
-          action.accept(part, inlined(reduction.inputs().getFirst()));
-        }
-      }
+      nullablePartsOf(reduction).forEach(part -> action.accept(part, inputOf(reduction)));
     }
+  }
+
+  private List<Aggregate> nullablePartsOf(Reduction reduction) {
+    List<Aggregate> parts = partsOf(reduction);
+    return parts.stream()
+        .filter(part ->
+            part.function() != Aggregate.Function.COUNT
+                && part.input() != null
+                && part.input().equals(parts.getFirst().input()))
+        .toList();
+  }
+
+  private Expression inputOf(Reduction reduction) {
+    return inlined(reduction.inputs().getFirst());
   }
 
   TableSchema table() {
@@ -213,6 +222,9 @@ final class RollupShape {
     private final @Nullable StoredMarkers markers;
     private final Map<Reduction, Column> totals = new LinkedHashMap<>();
 
+    /** Parts of two aggregates that count different markers, as a FILTER and its CASE do. */
+    private final Set<Aggregate> disputed = new HashSet<>();
+
     Reading(Rollup rollup, ColumnIds ids) {
       this.ids = ids;
       buckets =
@@ -249,7 +261,11 @@ final class RollupShape {
       Map<Column, Expression> tests = new LinkedHashMap<>();
       forEachNullablePart((part, input) -> {
         Column column = requireNonNull(columns.get(part));
-        tests.merge(column, markers.testOf(column, input, columns::get), StoredMarkers::agreed);
+        Expression test = markers.testOf(column, input, columns::get);
+        if (!tests.computeIfAbsent(column, _ -> test).equals(test)) {
+          disputed.add(part);
+          tests.put(column, Expressions.test(Operation.IS_NULL, column));
+        }
       });
       tests.values().removeIf(Expression.Constant.FALSE::equals);
       tests.forEach(ids::noteMarkers);
@@ -274,19 +290,7 @@ final class RollupShape {
                     : ofTotals(
                         aggregate,
                         RollupParts.totalsOf(aggregate, parts).stream().map(this::total).toList());
-            if (markers != null && aggregate.function() == Aggregate.Function.VAR_SAMP) {
-              value =
-                  markers.sampleVariance(
-                      value,
-                      inlined(reduction.inputs().getFirst()),
-                      parts.get(1),
-                      columns::get,
-                      test ->
-                          isOneToOne
-                              ? test
-                              : total(new Aggregate(Aggregate.Function.MAX, test, null)));
-            }
-            values.put(column, value);
+            values.put(column, marked(value, reduction, parts, isOneToOne));
           });
       if (isOneToOne) {
         values.putAll(keys);
@@ -296,6 +300,30 @@ final class RollupShape {
       Map<Column, Reduction> reductions = new LinkedHashMap<>();
       totals.forEach((reduction, column) -> reductions.put(column, reduction));
       return Nodes.compute(new Node.Group(buckets, keys, reductions), values);
+    }
+
+    /** Gives an aggregate a test of its own, where its parts do not say if it is a marker. */
+    private Expression marked(
+        Expression value, Reduction reduction, List<Expression> parts, boolean isOneToOne) {
+      if (markers == null) {
+        return value;
+      }
+      UnaryOperator<Expression> inAnyBucket =
+          test ->
+              isOneToOne || test instanceof Expression.Constant
+                  ? test
+                  : total(new Aggregate(Aggregate.Function.MAX, test, null));
+      if (((Reduction.Plain) reduction).function() == Aggregate.Function.VAR_SAMP) {
+        return markers.sampleVariance(
+            value, inputOf(reduction), parts.get(1), columns::get, inAnyBucket);
+      }
+      return nullablePartsOf(reduction).stream()
+          .filter(disputed::contains)
+          .findFirst()
+          .map(part ->
+              markers.testOf(requireNonNull(columns.get(part)), inputOf(reduction), columns::get))
+          .map(test -> StoredMarkers.withOwnMarkers(value, inAnyBucket.apply(test)))
+          .orElse(value);
     }
 
     private Expression total(Aggregate total) {

@@ -160,6 +160,17 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
       };
     }
 
+    /** The same test as a rollup would store it, if the markers are just one column's nulls. */
+    Expression asFlag(Expression test) {
+      Column only = tests.size() == 1 ? tests.keySet().iterator().next() : null;
+      return only != null
+              && isNull(only).equals(tests.get(only))
+              && Expressions.reads(test, only::equals)
+              && !Expressions.contains(test, UNCLEAR)
+          ? StoredMarkers.asFlag(test, only)
+          : test;
+    }
+
     Marked with(Map<Column, Expression> values, boolean isMixed) {
       Map<Column, Expression> more = new HashMap<>(tests);
       values.forEach((column, value) -> {
@@ -424,9 +435,12 @@ public record StaleMarkers(ColumnIds ids, Set<Column> times) {
         tests.put(column, isNull(column));
       } else {
         // As a key, the test would split groups.
-        Column hasMarker =
-            ids.columnFor(
-                Reductions.of(Aggregate.Function.MAX, test), ValueType.BOOLEAN, reductions);
+        Expression flag = inner.asFlag(test);
+        Expression hasMarker =
+            flag.equals(Constant.FALSE)
+                ? flag
+                : ids.columnFor(
+                    Reductions.of(Aggregate.Function.MAX, flag), ValueType.BOOLEAN, reductions);
         tests.put(
             column,
             reduction == null

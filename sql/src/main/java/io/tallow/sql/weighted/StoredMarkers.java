@@ -33,12 +33,16 @@ import org.jspecify.annotations.Nullable;
 public record StoredMarkers(Node.Table table, Column value, Predicate<Expression> isEven) {
   /** The flag for an aggregate of this input, or null if it needs none or can have none. */
   public @Nullable Aggregate flagOf(Expression input) {
-    Expression counts = countsMarker(input);
-    if (input.equals(value) || counts == null || counts.equals(Constant.FALSE)) {
-      return null;
-    }
-    Expression isMarker = Expressions.test(Operation.IS_NULL, value);
-    return new Aggregate(Aggregate.Function.MAX, table.inSchema(both(isMarker, counts)), null);
+    Expression test = input.equals(value) ? null : StaleMarkers.testInGroup(input, table, value);
+    Expression flag = test == null ? Constant.FALSE : asFlag(test, value);
+    return flag.equals(Constant.FALSE)
+        ? null
+        : new Aggregate(Aggregate.Function.MAX, table.inSchema(flag), null);
+  }
+
+  /** A test for a marker in the form that flags store, so that a plain query can use them. */
+  static Expression asFlag(Expression test, Column value) {
+    return both(Expressions.test(Operation.IS_NULL, value), atMarker(test, value));
   }
 
   /**
@@ -79,10 +83,7 @@ public record StoredMarkers(Node.Table table, Column value, Predicate<Expression
     }
     Expression test =
         both(Expressions.test(Operation.LESS, count, Constant.of(ValueType.BIGINT, 2)), hasMarker);
-    return test.equals(Constant.FALSE)
-        ? variance
-        : StaleMarkers.withOwnTest(
-            variance, both(Expressions.test(Operation.IS_NULL, variance), inAnyBucket.apply(test)));
+    return withOwnMarkers(variance, inAnyBucket.apply(test));
   }
 
   private @Nullable Expression flagsOf(
@@ -110,15 +111,15 @@ public record StoredMarkers(Node.Table table, Column value, Predicate<Expression
     };
   }
 
-  /** For a stored aggregate that stands for two, which may count different markers. */
-  public static Expression agreed(Expression one, Expression other) {
-    return one.equals(other)
-        ? one
-        : Expressions.test(
-            Operation.CASE,
-            Expressions.test(Operation.NOT_EQUAL, one, other),
-            Refusal.UNCLEAR_BUCKET.asTest(),
-            one);
+  /**
+   * For an aggregate whose stored parts do not say whether it is a marker.
+   *
+   * @param hasMarker whether any of the buckets of the view's row holds one of its own
+   */
+  public static Expression withOwnMarkers(Expression aggregate, Expression hasMarker) {
+    Expression isNull = Expressions.test(Operation.IS_NULL, aggregate);
+    return StaleMarkers.withOwnTest(
+        aggregate, Expressions.test(Operation.CASE, isNull, hasMarker, Constant.FALSE));
   }
 
   /** Where {@code isSure} holds, the bucket has a marker, even if no count of samples says so. */
@@ -143,15 +144,15 @@ public record StoredMarkers(Node.Table table, Column value, Predicate<Expression
   /** Whether a marker counts, by its tags and time. Null if those do not say. */
   private @Nullable Expression countsMarker(Expression input) {
     Expression test = StaleMarkers.testInGroup(input, table, value);
-    return test == null ? null : atMarker(test);
+    return test == null ? null : atMarker(test, value);
   }
 
   /** Whether a condition of WHERE lets no marker through. */
   public boolean dropsAll(Expression condition) {
-    return isNever(atMarker(condition));
+    return isNever(atMarker(condition, value));
   }
 
-  private Expression atMarker(Expression test) {
+  private static Expression atMarker(Expression test, Column value) {
     Expression known =
         Expressions.replace(
             StaleMarkers.unlabelled(test), Map.of(value, Constant.nullOf(value.type())));

@@ -14,6 +14,7 @@ import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +58,40 @@ class RollupTest {
     // The last day still waits for late rows.
     assertThat(region.rowsRead(months)).isEqualTo(97 + 2 * 481 + 480);
     assertThat(region.query(months)).contains(List.of(0L, 31 * 480 + 1.0));
+  }
+
+  /** Rows give a few series at a time, and the rollup all at once. */
+  @Test
+  void aTestOfGroupsReadsTheRowsWhereAllGroupsDoNotFit() {
+    for (int farm = 0; farm < 20_000; farm++) {
+      String name = "farm" + farm;
+      double power = farm;
+      region.apply(
+          Turbines.batch(
+              LongStream.range(0, 12).mapToObj(at -> new Object[] {at * HOUR, name, "t", power}).toList()));
+    }
+    region.flush(schema, END);
+    keep();
+    var sum = new Expression.Column(Turbines.TAGS.size(), ValueType.DOUBLE);
+    ScanPlan having =
+        Turbines.plan(
+            new ScanPlan.WholeSeries(
+                new ScanPlan.Groups(List.copyOf(Turbines.TAGS), List.of(SUM), 1_000_000),
+                List.of(),
+                null,
+                List.of(),
+                Expression.Call.of(
+                    Operation.EQUAL, ValueType.BOOLEAN, sum, Expression.Constant.of(12.0)),
+                ScanPlan.RawRows.inOnePage(List.of(sum))));
+
+    List<Long> read = new ArrayList<>();
+    for (long bytes = 2 << 20; bytes < 64 << 20; bytes += bytes / 6) {
+      TestRegion limited =
+          region.movedTo(32 << 10, new EngineMemory(Long.MAX_VALUE, 0, 0, 4 << 20, 0, 0, bytes, 64 << 20));
+      assertThat(limited.query(having)).as("in %d bytes", bytes).containsExactly(List.of(12.0));
+      read.add(limited.rowsRead(having));
+    }
+    assertThat(read).startsWith(240_000L).endsWith(20_000L);
   }
 
   @Test

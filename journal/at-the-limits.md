@@ -43,6 +43,8 @@ The snapshots ended 19 and 28 s before the moment, so only the noted rows cover 
 
 - **The cost seems to miss its target.** At half size, a run with neither archive nor alerts took 4.6 cores, with writes' p99 at 89 ms. With alerts alone it was 5.6 and 132, and with both 6.2 and 414. The target for the archive is a tenth more p99. These were different clusters on a shared disk, so this is a lead.
 - **`TallowAlertFailing` comes in storms.** At half size the load's cold start raised 638. **The attach raised 2,000 in its first 16 s,** or two for each alert, probably since alerts run before their tables serve. At full size there were 83 until the first run's end, and 2,348 later, whose times were not kept. All resolved.
+  [The attach's storm was a bug](bugs/an-attach-raised-an-alarm-for-every-alert.md). We judge the cold start's to be right, from the code and without a new run. A gateway raises that alarm only after an alert's run has failed twice in a row, a second apart, and cold nodes refuse queries for ten seconds or more. Such an alert watches nothing meanwhile.
+  A longer grace would hide a real outage for as long, and one alarm for each gateway would not say which alerts are blind. Alertmanager can group them, so the guide now says that. The 638 alarms' errors were not kept.
 - **At full size, the attached cluster did not catch up with its first load within two minutes.** Writes' p99 was 26 s, and the generator ran out of its 20,000 open files, which failed that run. The next run caught up in 22 s.
 
 ## 2. Past the highest load

@@ -338,6 +338,8 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A materialized view bridged stale markers](a-view-bridged-stale-markers.md) (`StoredMarkersTest`)
 - [A view's stddev bridged a marker](a-views-stddev-bridged-a-marker.md) (`StoredMarkersTest`)
 - [A FILTER on the value used no view](a-filter-used-no-view.md) (`StaleMarkersTest`)
+- [Two more queries used no view](two-more-queries-used-no-view.md) (`StaleMarkersTest`, `RollupTest`)
+- [A view's FILTER and CASE twins were refused](a-views-twins-were-refused.md) (`StoredMarkersTest`)
 - [IS TRUE was taken for a FILTER](is-true-was-taken-for-a-filter.md) (`ComputedMarkersTest`)
 - [Another series' marker ended a CASE](another-series-marker-ended-a-case.md) (`ComputedMarkersTest`)
 - [A date as the time of a time-weighted aggregate](a-date-as-the-weighed-time.md) (`TimeWeightedTest`)

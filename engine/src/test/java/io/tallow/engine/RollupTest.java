@@ -68,7 +68,9 @@ class RollupTest {
       double power = farm;
       region.apply(
           Turbines.batch(
-              LongStream.range(0, 12).mapToObj(at -> new Object[] {at * HOUR, name, "t", power}).toList()));
+              LongStream.range(0, 12)
+                  .mapToObj(at -> new Object[] {at * HOUR, name, "t", power})
+                  .toList()));
     }
     region.flush(schema, END);
     keep();
@@ -87,7 +89,8 @@ class RollupTest {
     List<Long> read = new ArrayList<>();
     for (long bytes = 2 << 20; bytes < 64 << 20; bytes += bytes / 6) {
       TestRegion limited =
-          region.movedTo(32 << 10, new EngineMemory(Long.MAX_VALUE, 0, 0, 4 << 20, 0, 0, bytes, 64 << 20));
+          region.movedTo(
+              32 << 10, new EngineMemory(Long.MAX_VALUE, 0, 0, 4 << 20, 0, 0, bytes, 64 << 20));
       assertThat(limited.query(having)).as("in %d bytes", bytes).containsExactly(List.of(12.0));
       read.add(limited.rowsRead(having));
     }

@@ -185,15 +185,12 @@ final class StoredMarkersTest extends SqlStage {
   @ParameterizedTest
   @ValueSource(strings = {"GROUP BY 1, name", "GROUP BY 1"})
   void aFilterAndItsCaseKeepTheirOwnMarkers(String grouping) {
-    String twins = "%1$s FILTER (WHERE value > 1)@%2$s";
-    List<String[]> pairs =
+    List<List<String>> pairs =
         Stream.of("sum(#)", "avg(#)", "last(#, time)", "stddev(#)", "var_pop(#)")
             .map(each ->
-                twins
-                    .formatted(
-                        each.replace("#", "value"),
-                        each.replace("#", "CASE WHEN value > 1 THEN value END"))
-                    .split("@", 2))
+                List.of(
+                    each.replace("#", "value") + " FILTER (WHERE value > 1)",
+                    each.replace("#", "CASE WHEN value > 1 THEN value END")))
             .toList();
     run(
         "CREATE MATERIALIZED VIEW old AS "
@@ -203,14 +200,14 @@ final class StoredMarkersTest extends SqlStage {
     assertThat(answerOf(QUERIES.getFirst().replace("SOURCE", "old")))
         .contains("make the view again");
     var softly = new SoftAssertions();
-    for (String[] pair : pairs) {
+    for (List<String> pair : pairs) {
       for (int i = 0; i < 2; i++) {
         run(
             "CREATE MATERIALIZED VIEW v AS "
-                + query("m", pair[1 - i] + " AS twin, " + pair[i], grouping));
-        compare(softly, "v", pair[i], grouping);
+                + query("m", pair.get(1 - i) + " AS twin, " + pair.get(i), grouping));
+        compare(softly, "v", pair.get(i), grouping);
         awaitUpkeep();
-        compare(softly, "v", pair[i], grouping);
+        compare(softly, "v", pair.get(i), grouping);
         run("DROP MATERIALIZED VIEW v");
       }
     }

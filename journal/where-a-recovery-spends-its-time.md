@@ -108,6 +108,45 @@ Each run had a new cluster with **only three minutes stored,** which leaves more
 
 **We found no regression:** the new code bears the same loss better. We did not time the two under equal losses with an hour stored, so the collapse of run 6 above is not shown to be cured.
 
+## The last runs in turn with 0.6.0
+
+These came after [the limit on narrow scans](the-order-of-a-recovery.md#blackouts) was dropped, and a new gateway's wait was capped at 10 s. 9b3b97e4e, which is 8bb945d51 with `bin/time-recovery`, took turns with 0.6.0 on the same kind of machine. Later changes, among them to the order in which a gateway admits queries, were not timed.
+Of 1,516,361 answers none was wrong. No request was unanswered after 120 s, and no failover was false. The figures before the faults are for 15 s.
+
+| | 0.6.0 | | | New | | |
+|---|---|---|---|---|---|---|
+| Run | 1 | 3 | 5 | 2 | 4 | 6 |
+| Minutes stored | 61 | 76 | 91 | 60 | 75 | 90 |
+| The cores waited for their host, s | 2 | **412** | **87** | 5 | 2 | 15 |
+| Busy cores before the faults | 10.6 | 9.1 | 10.1 | 9.0 | 8.6 | 9.1 |
+| Memory, GB | 34.7 | 37.5 | 37.7 | 35.6 | 36.3 | 37.9 |
+| Write p99, ms | 80 | 66 | 381 | 69 | 62 | 61 |
+| A turbine's query, p99 | 50 | 38 | 41 | 36 | 32 | 34 |
+| The largest tenant's | 102 | 110 | 79 | 56 | 105 | 48 |
+| A schema change's | 168 | 120 | 442 | 66 | 91 | 104 |
+| Calm after the load began, s | 55.5 | 20.0 | 27.2 | 32.7 | 14.3 | 17.7 |
+| Blackout: blind | 42.0 | 33.3 | 42.0 | 36.3 | 23.8 | 29.4 |
+| Caught up | 46.9 | 35.4 | 44.0 | 38.4 | 30.4 | 37.2 |
+| Calm | Over 60 | 36.4 | Over 60 | 52.4 | 32.4 | 42.2 |
+| Core-seconds stolen in its first minute | 0 | 0 | 14 | 0 | 0 | 1 |
+| Restarts: blind | 11.3 | 76.8 | 90.8 | 9.7 | 8.5 | 12.3 |
+| Calm after the last | Over 60 | Over 60 | Over 60 | 46.2 | Over 60 | 53.2 |
+| Core-seconds stolen during the kills | 0 | **214** | **37** | 0 | 0 | 2 |
+| Queries given up, in thousands | 34 | 56 | 61 | 25 | 19 | 31 |
+
+| Run | Blind at each kill, s |
+|---|---|
+| 1, 0.6.0 | 4.2, 5.5, 6.7, 7.8, 4.7, 5.9, 8.6, 11.3 |
+| 3, 0.6.0 | 4.1, 5.2, 9.7, 76.8, 72.9, 57.9, 49.3, 38.4 |
+| 5, 0.6.0 | 7.0, 9.0, 90.8, 65.0, 59.6, 47.0, 36.5, 24.2 |
+| 2, new | 4.1, 4.2, 4.5, 3.1, 4.8, 7.0, 8.4, 9.7 |
+| 4, new | 2.9, 5.3, 4.5, 4.3, 4.4, 5.5, 5.1, 8.5 |
+| 6, new | 3.4, 2.8, 10.5, 6.0, 6.3, 8.3, 9.1, 12.3 |
+
+**A blackout is shorter:** the median fell from 42.0 to 29.4 s, and each run beat the one of 0.6.0 that had as much stored. The ranges overlap, though. **Every target for recovery time is still missed** by the worst run.
+
+**No gain in restarts is shown.** This time the machine's host disturbed only 0.6.0, which collapsed as the new code had before. Its one quiet run lies within the new code's range. And runs 1 and 5 began their restarts before calm had come.
+
 ## What stands in the way
 
 - **A blackout.** Starting and opening fill the cores for 16 s on the rig, before any client is served. A storage node's compiler alone then has had 0.6 of the 1.7 s that it needs. Images avoid that, and we know no other way with a JVM for each node.

@@ -761,6 +761,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Images failed in a path with a space](images-failed-in-a-path-with-a-space.md) (`WarmStartTest`, `TraineeTest`)
 - [Images were not used after an upgrade](images-were-not-used-after-an-upgrade.md) (`UpgradedHostTest`)
 - [A repeated cancellation of a hand-over ran again](a-repeated-cancellation-ran-again.md) (`OperationKeysTest`)
+- [A repeated restore of all ran again](a-repeated-restore-of-all-ran-again.md) (`RepeatedRestoreTest`)
 - [An operation's idempotency key changed with the release](a-key-changed-with-the-release.md) (`OperationKeysTest`)
 - [A backup was shared before version 4](a-backup-was-shared-before-version-4.md) (`CopiedBackupTest`, `RebootedCoordinatorsTest`)
 - [A lost region barred an upgrade](a-lost-region-barred-an-upgrade.md) (`ClusterFolderTest`)

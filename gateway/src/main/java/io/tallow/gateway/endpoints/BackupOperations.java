@@ -85,6 +85,18 @@ record BackupOperations(Router router) {
                         .orElseThrow(() -> invalid("there is no such backup in " + folder))));
   }
 
+  /** Each try looks up the folder's latest moment, so a key is bound to the request for it. */
+  String keyTextOfRestore(HttpCall call, Operation restore) {
+    Archived.Wish wish = wishOf(call);
+    return restore instanceof Operation.RestoreAll all
+            && count(call, "number") == 0
+            && (wish == null || wish.isLatest())
+        ? "All"
+            + new Operation.Restore("", all.folder(), all.ttl(), 0, null, wish, all.attach())
+                .keyText()
+        : restore.keyText();
+  }
+
   private CompletableFuture<Operation> restoreAll(
       String folder, Archived.Wish wish, Operation.Restore.@Nullable Ttl ttl, boolean attach) {
     return requireArchives()

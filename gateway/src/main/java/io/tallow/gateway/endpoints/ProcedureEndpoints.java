@@ -55,7 +55,7 @@ public final class ProcedureEndpoints {
             operation("/admin/nodes/undrain", c -> new Operation.Undrain(c.required("node"))),
             operation("/admin/nodes/remove", c -> new Operation.RemoveNode(c.required("node"))),
             operation("/admin/backup", backups::backup),
-            laterOperation("/admin/restore", backups::restore),
+            laterOperation("/admin/restore", backups::restore, backups::keyTextOfRestore),
             Endpoint.of("GET", "/admin/backups", this::listBackups),
             laterOperation("/admin/archive/start", backups::startArchive),
             laterOperation("/admin/archive/stop", _ -> backups.stopArchive()),
@@ -102,6 +102,13 @@ public final class ProcedureEndpoints {
 
   private Endpoint laterOperation(
       String path, Function<HttpCall, CompletableFuture<Operation>> operation) {
+    return laterOperation(path, operation, (_, wanted) -> wanted.keyText());
+  }
+
+  private Endpoint laterOperation(
+      String path,
+      Function<HttpCall, CompletableFuture<Operation>> operation,
+      BiFunction<HttpCall, Operation, String> keyText) {
     return Endpoint.of(
         "POST",
         path,
@@ -112,7 +119,8 @@ public final class ProcedureEndpoints {
               .apply(call)
               .thenCompose(wanted -> {
                 String key =
-                    Objects.requireNonNullElse(keys.of(call, wanted.keyText()), router.randomKey());
+                    Objects.requireNonNullElse(
+                        keys.of(call, keyText.apply(call, wanted)), router.randomKey());
                 return ask(new AdminRequest.StartOperation(wanted, key));
               })
               .thenCompose(started -> follow(call, started, deadline))

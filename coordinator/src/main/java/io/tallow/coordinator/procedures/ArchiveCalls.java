@@ -166,6 +166,8 @@ public record ArchiveCalls(Context context) {
         .thenApply(requireSame)
         .thenCompose(last -> oldSiteStopped ? completedFuture(last) : confirmHandOver(folder, last))
         .thenApply(requireSame)
+        .thenCompose(last -> oldSiteStopped ? completedFuture(last) : confirmHandOver(folder, last))
+        .thenApply(requireSame)
         .thenApply(_ -> Done.DONE);
   }
 

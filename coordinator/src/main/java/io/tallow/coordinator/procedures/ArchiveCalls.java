@@ -166,8 +166,6 @@ public record ArchiveCalls(Context context) {
         .thenApply(requireSame)
         .thenCompose(last -> oldSiteStopped ? completedFuture(last) : confirmHandOver(folder, last))
         .thenApply(requireSame)
-        .thenCompose(last -> oldSiteStopped ? completedFuture(last) : confirmHandOver(folder, last))
-        .thenApply(requireSame)
         .thenApply(_ -> Done.DONE);
   }
 

@@ -275,6 +275,24 @@ final class HandOverTest extends SqlStage {
     assertThat(endWhileTheOldSiteRuns(there, id)).asString().contains("was cancelled");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreThatHasItsRowsWaitsForTheOldSitesNextRound(boolean isGivenUp) {
+    Stage there = new Stage(2);
+    long id = startRestore(there, handOverAtVersion6());
+    runBothUntil(there, () -> there.isAt("restore", "commit"));
+    there.world.runFor(Duration.ofMinutes(3));
+    assertThat(there.ledger().result(id)).isNull();
+
+    if (isGivenUp) {
+      there.await(there.ask(new AdminRequest.CancelProcedure(id)));
+      there.until("its end", () -> there.ledger().result(id) != null);
+      assertThat(there.ledger().result(id).failure()).asString().contains("cancelled");
+    } else {
+      assertThat(endWhileTheOldSiteRuns(there, id)).isNull();
+    }
+  }
+
   @Test
   void aRoundThatWasUnderWayAtTheCancellationProvesNothing() throws IOException {
     Wish named = handOverAtVersion6();

@@ -142,9 +142,14 @@ public record ArchiveCalls(Context context) {
    * show that. The restore takes the next round that shows a complete hand-over.
    */
   CompletableFuture<RestoreSource> confirmHandOver(String folder, RestoreSource found) {
+    return confirmHandOver(folder, found, HandOverOutcome.unconfirmed());
+  }
+
+  private CompletableFuture<RestoreSource> confirmHandOver(
+      String folder, RestoreSource found, TallowException ifSilent) {
     return found.header().recordsCancellations()
         ? completedFuture(found)
-        : awaitLaterRound(folder, requireNonNull(found.point()), MOST_LOOKS);
+        : awaitLaterRound(folder, requireNonNull(found.point()), MOST_LOOKS, ifSilent);
   }
 
   /**
@@ -164,21 +169,24 @@ public record ArchiveCalls(Context context) {
         };
     return source(folder, new Archived.Wish(history, null, 0))
         .thenApply(requireSame)
-        .thenCompose(last -> oldSiteStopped ? completedFuture(last) : confirmHandOver(folder, last))
+        .thenCompose(last ->
+            oldSiteStopped
+                ? completedFuture(last)
+                : confirmHandOver(folder, last, HandOverOutcome.notYetConfirmed()))
         .thenApply(requireSame)
         .thenApply(_ -> Done.DONE);
   }
 
   private CompletableFuture<RestoreSource> awaitLaterRound(
-      String folder, Archived.Point first, int looksLeft) {
+      String folder, Archived.Point first, int looksLeft, TallowException ifSilent) {
     if (looksLeft == 0) {
-      throw HandOverOutcome.unconfirmed();
+      throw ifSilent;
     }
     Supplier<CompletableFuture<RestoreSource>> lookAgain =
         () -> {
           var pause = new CompletableFuture<Done>();
           context.environment().loop().schedule(BETWEEN_LOOKS, () -> pause.complete(Done.DONE));
-          return pause.thenCompose(_ -> awaitLaterRound(folder, first, looksLeft - 1));
+          return pause.thenCompose(_ -> awaitLaterRound(folder, first, looksLeft - 1, ifSilent));
         };
     return find(folder, new Archived.Wish(first.history(), null, 0))
         .thenCompose(latest ->

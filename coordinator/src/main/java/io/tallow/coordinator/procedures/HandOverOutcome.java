@@ -191,6 +191,15 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
             + " stopped, and has taken no write since the hand-over, add --old-site-stopped");
   }
 
+  /** The restore has its rows by now, so it waits, and shows this meanwhile. */
+  static TallowException notYetConfirmed() {
+    return new TallowException(
+        ErrorCode.UNAVAILABLE,
+        "the old site makes no round, so it is unknown whether it has cancelled its hand-over. If it"
+            + " is stopped for good, and has taken no write since, cancel this restore and repeat it"
+            + " with --old-site-stopped");
+  }
+
   /** Whether no site may take over by this file. */
   private static CompletableFuture<Boolean> isClosed(ArchiveFolder folder, String id) {
     return read(folder, id)

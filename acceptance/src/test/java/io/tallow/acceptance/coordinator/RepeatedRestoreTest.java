@@ -37,7 +37,7 @@ final class RepeatedRestoreTest {
       save(first.client(), folder, isArchive);
 
       assertThat(finish(keyed, "restore?all=true&" + folder)).isEqualTo(id);
-      assertThat(second.client().sql("north", "SHOW TABLES").text()).contains("does not exist");
+      assertThat(second.client().sql("north", "SHOW TABLES").text()).contains("database not found");
     }
   }
 

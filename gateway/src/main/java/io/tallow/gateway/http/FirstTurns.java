@@ -1,6 +1,7 @@
 package io.tallow.gateway.http;
 
 import io.tallow.gateway.routing.Door;
+import io.tallow.gateway.routing.Router;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.fair.SharedLoop;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Requests' waits for the turns in which their endpoints begin. A loop that is behind begins the
- * newest requests first, and might never reach an older one. So the wait counts like one at the
+ * newest requests first, and might never reach an older one. So the wait is limited like one at the
  * {@link Door}, and ends in the same refusal, which needs no turn. Use it on the loop.
  */
 final class FirstTurns {
@@ -24,6 +25,7 @@ final class FirstTurns {
   private final Loop loop;
   private final SharedLoop turns;
   private final Set<Wait> waits = new LinkedHashSet<>();
+  private long waitingSince;
   private boolean sweeping;
 
   FirstTurns(Loop loop, SharedLoop turns) {
@@ -31,8 +33,14 @@ final class FirstTurns {
     this.turns = turns;
   }
 
-  void run(HttpCall call, BiConsumer<@Nullable Response, @Nullable Throwable> then) {
-    var wait = new Wait(call, then);
+  /** {@code lostNanos} is as {@link Rounds#lostSince} gives it. */
+  void run(
+      HttpCall call, long lostNanos, BiConsumer<@Nullable Response, @Nullable Throwable> then) {
+    long now = loop.nanoTime();
+    waitingSince = waits.isEmpty() ? now : waitingSince;
+    // A burst's line soon ends. One that lasts is overload, and leaves no time to spare.
+    boolean lasts = now - waitingSince > Router.PATIENCE.toNanos();
+    var wait = new Wait(call, now - (lasts ? Math.max(0, lostNanos) : lostNanos), then);
     // A health check that failed on every gateway at once would leave the clients with none.
     boolean mayRefuse = call.endpoint().kind() != Endpoint.Kind.OPEN;
     if (mayRefuse && wait.isOverdue()) {
@@ -62,16 +70,21 @@ final class FirstTurns {
   private final class Wait implements Runnable {
     final HttpCall call;
     final BiConsumer<@Nullable Response, @Nullable Throwable> then;
-    final long since = loop.nanoTime();
+    final long since;
     boolean isOver;
 
-    Wait(HttpCall call, BiConsumer<@Nullable Response, @Nullable Throwable> then) {
+    Wait(HttpCall call, long since, BiConsumer<@Nullable Response, @Nullable Throwable> then) {
       this.call = call;
+      this.since = since;
       this.then = then;
     }
 
+    long countedNanos() {
+      return Math.max(0, loop.nanoTime() - since);
+    }
+
     boolean isOverdue() {
-      return call.job().heldUpNanos() + loop.nanoTime() - since > Door.LONGEST_WAIT.toNanos();
+      return call.job().heldUpNanos() + countedNanos() > Door.LONGEST_WAIT.toNanos();
     }
 
     /** Returns false if it has ended before. */
@@ -80,9 +93,10 @@ final class FirstTurns {
         return false;
       }
       isOver = true;
-      if (!waits.isEmpty() && waits.remove(this)) {
-        call.job().heldUp(loop.nanoTime() - since);
+      if (!waits.isEmpty()) {
+        waits.remove(this);
       }
+      call.job().heldUp(countedNanos());
       return true;
     }
 

@@ -252,10 +252,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   void answer(HttpCall call, HttpConnection from) {
     if (call.endpoint().kind() != Endpoint.Kind.ADMIN) {
       long readAt = now();
-      loop.execute(() -> {
-        call.job().heldUp(rounds.lostSince(readAt));
-        runAfterAnyReset(call, from, from::answered);
-      });
+      loop.execute(() -> runAfterAnyReset(call, from, rounds.lostSince(readAt), from::answered));
       return;
     }
     door.admitAdmin(call.job())
@@ -269,6 +266,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
               runAfterAnyReset(
                   call,
                   from,
+                  0,
                   (response, failure) -> {
                     pass.leave();
                     from.answered(response, failure);
@@ -290,13 +288,14 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private void runAfterAnyReset(
       HttpCall call,
       HttpConnection from,
+      long lostNanos,
       BiConsumer<@Nullable Response, @Nullable Throwable> then) {
     Duration wait = call.endpoint().onlyReads() ? Duration.ZERO : from.probeIfHangUpMayHide();
     if (wait.isZero()) {
-      firstTurns.run(call, then);
+      firstTurns.run(call, lostNanos, then);
     } else {
       // The wait does not use up the request's patience, or a slow client could never write.
-      var _ = loop.schedule(wait, () -> firstTurns.run(call, then));
+      var _ = loop.schedule(wait, () -> firstTurns.run(call, lostNanos, then));
     }
   }
 

@@ -28,7 +28,10 @@ final class Rounds {
     this.loop = loop;
   }
 
-  /** Gives the time to take off the patience of a request that has just waited for one round. */
+  /**
+   * Gives the time to take off the patience of a request that has just waited for one round. If it
+   * is negative, the request has that much to spare for its first turn.
+   */
   long lostSince(long readAt) {
     long now = loop.nanoTime();
     long round = now - readAt;
@@ -41,7 +44,7 @@ final class Rounds {
       // It has waited for another round in its socket, and its refusal would be late by a third.
       return round + 2 * Math.min(round, lastRoundNanos);
     }
-    return Math.max(0, round - SPARE_NANOS);
+    return round - SPARE_NANOS;
   }
 
   /** Requests alone would not show the short rounds between two bursts. */

@@ -661,6 +661,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Health and failover
 
+- [Lost large packets delay a 503](lost-large-packets-delay-a-503.md), open (`LargePacketLossTest`)
 - [A drained node left a held region closed](a-drained-node-left-a-held-region-closed.md) (`LessMemoryTest`)
 - [A stuck region kept gateways closed](a-stuck-region-kept-gateways-closed.md) (`LostRegionTest`, `GatewayStartTest`)
 - [A rescue went to a host that was still opening its own regions](a-rescue-went-to-a-host-that-was-still-opening.md) (`RestlessHostsTest`)

@@ -8,9 +8,11 @@ import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.SimulatedVolume;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host loses the large packets between itself and other hosts' disk nodes. */
 final class LargePacketLossTest {
@@ -70,6 +72,26 @@ final class LargePacketLossTest {
     assertThat(rows()).isEqualTo(2);
     stage.world.links().repair();
     stage.until("it has regions again", () -> stage.regionsOn(owner) > 0);
+  }
+
+  @Test
+  @ExpectedToFail("small pings pass, so the call counts as being worked on")
+  void aQueryWhoseAnswerIsLostGetsAReplyWithinFourSeconds() {
+    if (!stage.ownerName(stage.now(region)).equals("storage-4")) {
+      stage.run(new Operation.MoveRegion(region.id(), "storage-4"));
+    }
+    assertThat(client.untilDecided(() -> client.write(DATABASE, largeLine)).error()).isEmpty();
+    stage.world.runFor(Duration.ofSeconds(5));
+    Duration longest = Duration.ZERO;
+    loseAllLargePackets("host-4");
+
+    for (int i = 0; i < 5; i++) {
+      long start = stage.world.nanoTime();
+      var _ = stage.await(client.sql(DATABASE, "SELECT v FROM t"));
+      longest = Collections.max(List.of(longest, Duration.ofNanos(stage.world.nanoTime() - start)));
+    }
+
+    assertThat(longest).isLessThan(Duration.ofSeconds(4));
   }
 
   @Test

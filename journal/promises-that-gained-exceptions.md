@@ -49,7 +49,7 @@ The manual had grown from 67,300 words to 69,400. These topics went:
 | The glossary's internal terms | The architecture, which already defined them |
 | Each procedure's steps, the scenarios' names, and the console's views | `tallow procedures show`, `tallow check --help` and the console |
 | Most classes of each safety rule, and lists of tests and fixtures | The code, which cites each rule's number |
-| Eight examples that only restated their safety rules, and samples of output | `git show 4f17f49e6:docs/internals/safety.md`, and likewise for other pages |
+| Nine examples that only restated a safety rule or a guide, and samples of output | `git show 4f17f49e6:docs/internals/safety.md`, and likewise for other pages |
 
 One set of figures had no other home. In a table of 10 million rows, making a view of hourly totals took 0.1 s. Daily totals from it took 189 ms at once, and 12 ms when it had filled. The same query of the table went from 32 ms to 5.
 Those were single runs of `tallow bench features --only rollups`, with a one-process server on twelve cores of a busy machine.

@@ -22,4 +22,4 @@ The second look moves the window's end, and `locf` and `duration_where` carry th
 
 **Still held.** With buckets the end stays, since time alone would add empty buckets, which an outer aggregate can count. Where the gateway weighs, the search for the next sample is a plain scan. A subquery with its range outside is even read whole, and a window function in it may really use later rows. Such a scan cannot be told from the present side of a baseline.
 
-**Tests.** In `HeldAlarmsTest`, `coolRowsEndATimeWeightedAlarmThatEndsEarly` and the subquery of `aCarriedValueDoesNotEndAnAlarmWhoseRowsAreWithheld` failed before. `coolRowsEndAnAlarmThatWeighsASubqueryAndEndsEarly` is expected to fail.
+**Tests.** In `HeldAlarmsTest`, `coolRowsEndATimeWeightedAlarmThatEndsEarly` and the subquery of `aCarriedValueDoesNotEndAnAlarmWhoseRowsAreWithheld` failed before. `coolRowsEndAnAlarmThatWeighsASubqueryAndEndsEarly` is expected to fail, as are its twins for a join and for buckets. Both twins pass with a plain `avg`.

@@ -12,6 +12,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** An alarm ends when data refutes it, and is held if its rows have only aged out (S31). */
 class HeldAlarmsTest extends AlertStage {
   private static final String WINDOW = "time > now() - INTERVAL '5 minutes'";
+  private static final String EARLY =
+      "time >= now() - INTERVAL '20 s' AND time < now() - INTERVAL '2 s'";
   private static final String BRIEF = HOT.replace("5 minutes", "15 seconds");
 
   @Test
@@ -167,14 +169,38 @@ class HeldAlarmsTest extends AlertStage {
         "time_weighted_avg(oil, time) > 80");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the gateway's search for the next sample looks like a read of later rows",
+      withExceptions = AssertionError.class)
+  void coolRowsEndAnAlarmThatWeighsAJoinAndEndsEarly() {
+    run("CREATE TABLE u (farm TEXT, time TIMESTAMPTZ, top BIGINT, PRIMARY KEY (farm, time))");
+    coolRowsEndAnEarlyWindow(
+        "t LEFT JOIN u USING (farm, time)", "time_weighted_avg(oil, time) > 80");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a window with buckets keeps its end, or time alone would add empty ones",
+      withExceptions = AssertionError.class)
+  void coolRowsEndAnAlarmThatWeighsBucketsAndEndsEarly() {
+    coolRowsEnd(
+        """
+        SELECT farm FROM (
+          SELECT farm, time_bucket('5 s', time) AS bucket, time_weighted_avg(oil, time) AS oil
+          FROM t WHERE %s GROUP BY 1, 2) s
+        GROUP BY 1 HAVING min(oil) > 80
+        """
+            .formatted(EARLY));
+  }
+
   private void coolRowsEndAnEarlyWindow(String source, String test) {
+    coolRowsEnd("SELECT farm FROM %s WHERE %s GROUP BY 1 HAVING %s".formatted(source, EARLY, test));
+  }
+
+  private void coolRowsEnd(String query) {
     run("INSERT INTO t SELECT 'a', now() - n * INTERVAL '1 s', 90 FROM generate_series(1, 30) n");
-    fire(
-        """
-        SELECT farm FROM %s WHERE time >= now() - INTERVAL '20 s' AND time < now() - INTERVAL '2 s'
-        GROUP BY 1 HAVING %s
-        """
-            .formatted(source, test));
+    fire(query);
     for (int second = 0; second < 12; second++) {
       oil("a", 10);
       pass(1);

@@ -10,4 +10,6 @@
 
 **What was dropped.** Doing so for steps too. `FolderPatience` makes a temporary error final after two minutes, which would end a restore whose catalog takes longer to read.
 
-**Test.** `SilentFolderTest` failed before the fix.
+**The same text in a step.** A later outside test saw it as the `error` of a waiting `restore --db`. Now `ArchiveCalls.ask` words every call without a reply. A step's error names the folder too, but is not a temporary one, so the restore still waits.
+
+**Tests.** `SilentFolderTest` failed before each fix.

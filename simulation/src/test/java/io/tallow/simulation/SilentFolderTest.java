@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Operation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,35 @@ final class SilentFolderTest extends SqlStage {
     assertNamesTheFolder(listing);
     answers.complete(null);
     assertThat(stage.await(stage.ask(listing)).histories()).hasSize(1);
+  }
+
+  /** It outwaits the two minutes for which a first step bears with a folder that refuses. */
+  @Test
+  void aWaitingRestoreNamesTheFolderAndGoesOn() {
+    var archive = StageArchive.start(stage, root);
+    archive.stop();
+    var answers = new CompletableFuture<Void>();
+    stage.cluster.machines().stream()
+        .filter(each -> !each.equals(stage.leader()))
+        .forEach(each -> each.holdOutsideUntil(answers));
+    var restore =
+        new Operation.Restore(
+            "copy",
+            root.toString(),
+            Operation.Restore.Ttl.KEEP,
+            0,
+            DATABASE,
+            archive.latest(),
+            false);
+    long id = stage.await(stage.start(restore)).id();
+
+    stage.world.runFor(Duration.ofMinutes(3));
+
+    assertThat(stage.await(stage.ask(new AdminRequest.AwaitProcedure(id, 0))).error())
+        .isEqualTo("backup folder " + root + ": it was not read within 20 s");
+    answers.complete(null);
+    stage.until("it ends", () -> stage.ledger().result(id) != null);
+    assertThat(stage.ledger().result(id).failure()).isNull();
   }
 
   /** A gateway waits for this long. */

@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Has a follower read an archive's catalog, which may be as large as the leader's own. */
-public record ArchiveCalls(Context context) {
+public record ArchiveCalls(Context context, boolean isStep) {
   /** The step then asks again, and joins the read that it has begun. */
   private static final Duration LIMIT = Duration.ofSeconds(20);
 
@@ -36,6 +36,10 @@ public record ArchiveCalls(Context context) {
   private static final int MOST_LOOKS = 45;
 
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+
+  public ArchiveCalls(Context context) {
+    this(context, true);
+  }
 
   /** The followers that are up, in a steady order, and then the leader itself. */
   public List<NodeIdentity> helpers() {
@@ -49,19 +53,12 @@ public record ArchiveCalls(Context context) {
     return Stream.concat(followers, Stream.of(self)).toList();
   }
 
-  /**
-   * No step asks again here, so the operator is told to. Steps keep the bare {@link CallFailure},
-   * since {@link FolderPatience} would otherwise end the read of a large catalog.
-   */
+  /** No step asks again here, so the operator is told to. */
   public CompletableFuture<Archived.Found> describe(String folder, Archived.Wish wish) {
-    return source(folder, wish)
+    return new ArchiveCalls(context, false)
+        .source(folder, wish)
         .thenApply(
-            found -> new Archived.Found(requireNonNull(found.point()), found.header().names()))
-        .exceptionally(failure -> {
-          throw TallowException.unwrap(failure) instanceof CallFailure call
-              ? unanswered(folder, call)
-              : TallowException.of(failure);
-        });
+            found -> new Archived.Found(requireNonNull(found.point()), found.header().names()));
   }
 
   /** A folder that hangs is named before the operator's gateway gives up on the leader. */
@@ -69,18 +66,26 @@ public record ArchiveCalls(Context context) {
     return FolderCalls.within(
         LONGEST_LISTING,
         context.environment().loop(),
-        () -> unread(folder, LONGEST_LISTING),
+        () -> unavailable(folder, unread(LONGEST_LISTING)),
         listing);
   }
 
-  private static TallowException unanswered(String folder, CallFailure call) {
-    return call.kind() == CallFailure.Kind.TIMED_OUT
-        ? unread(folder, LIMIT)
-        : unavailable(folder, "the coordinator that reads it is out of reach");
+  /**
+   * A step's error is not a temporary one, since {@link FolderPatience} would then end the read of
+   * a large catalog. The step asks again all the same.
+   */
+  private TallowException unanswered(String folder, CallFailure call) {
+    String reason =
+        call.kind() == CallFailure.Kind.TIMED_OUT
+            ? unread(LIMIT)
+            : "the coordinator that reads it is out of reach";
+    return isStep
+        ? new TallowException(ErrorCode.INTERNAL, "backup folder " + folder + ": " + reason)
+        : unavailable(folder, reason);
   }
 
-  private static TallowException unread(String folder, Duration limit) {
-    return unavailable(folder, "it was not read within " + limit.toSeconds() + " s");
+  private static String unread(Duration limit) {
+    return "it was not read within " + limit.toSeconds() + " s";
   }
 
   private static TallowException unavailable(String folder, String reason) {
@@ -202,11 +207,11 @@ public record ArchiveCalls(Context context) {
 
   CompletableFuture<Archived.Point> find(String folder, Archived.Wish wish) {
     String own = ChangeArchive.in(context, folder).map(ArchiveState::history).orElse(null);
-    return ask(new ArchivistRequest.FindPoint(folder, wish, own));
+    return ask(folder, new ArchivistRequest.FindPoint(folder, wish, own));
   }
 
   private CompletableFuture<BackupIndex.Header> header(String folder, Archived.Point point) {
-    return ask(new ArchivistRequest.ReadArchivedHeader(folder, point))
+    return ask(folder, new ArchivistRequest.ReadArchivedHeader(folder, point))
         .thenCompose(bytes ->
             context
                 .environment()
@@ -216,7 +221,7 @@ public record ArchiveCalls(Context context) {
 
   CompletableFuture<List<BackupIndex.TableCopy>> tables(
       String folder, Archived.Point point, int first, int end) {
-    return ask(new ArchivistRequest.ReadArchivedTables(folder, point, first, end))
+    return ask(folder, new ArchivistRequest.ReadArchivedTables(folder, point, first, end))
         .thenCompose(bytes ->
             context
                 .environment()
@@ -224,10 +229,18 @@ public record ArchiveCalls(Context context) {
                 .offload(() -> List.of(Codec.decode(bytes, BackupIndex.TableCopy[].class))));
   }
 
-  private <R> CompletableFuture<R> ask(ArchivistRequest<R> request) {
+  private <R> CompletableFuture<R> ask(String folder, ArchivistRequest<R> request) {
     if (!Feature.ARCHIVE.isOn(context.state().version())) {
       throw TallowException.needsLaterVersion("an archive");
     }
-    return context.environment().network().call(helpers().getFirst().address(), request, LIMIT);
+    return context
+        .environment()
+        .network()
+        .call(helpers().getFirst().address(), request, LIMIT)
+        .exceptionally(failure -> {
+          throw TallowException.unwrap(failure) instanceof CallFailure call
+              ? unanswered(folder, call)
+              : TallowException.of(failure);
+        });
   }
 }

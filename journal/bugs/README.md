@@ -841,6 +841,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A late run let a spike pass `FOR`](a-late-run-let-a-spike-pass-for.md) (`LateRunsTest`)
 - [A burst of alarms jammed a narrow link](a-burst-jammed-a-narrow-link.md) (`AlertLimitsTest`)
 - [A restart after a swap resolved an alarm](a-restart-after-a-swap-resolved-an-alarm.md) (`HeldAlarmsTest`)
+- [A slow run left the history open](a-slow-run-left-the-history-open.md) (`LateRunsTest`)
 - [A storm's alarms never ended](a-storms-alarms-never-ended.md) (`AlertLimitsTest`)
 - [A write token raised and resolved alarms](a-write-token-raised-alarms.md) (`AlertHistoryTest`)
 - [Alarms lost their keys, rows and columns](alarms-lost-their-keys-rows-and-columns.md) (`AlertsTest`, `AlertLimitsTest`)

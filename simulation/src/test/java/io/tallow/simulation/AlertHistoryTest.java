@@ -72,6 +72,20 @@ class AlertHistoryTest extends AlertStage {
   }
 
   @Test
+  void aClockThatWasAheadDoesNotDateTheEnd() {
+    stage.cluster.machines().forEach(each -> each.shiftWallClock(Duration.ofMinutes(10)));
+    pass(5);
+    fire(WITHOUT_WINDOW);
+    stage.cluster.machines().forEach(each -> each.shiftWallClock(Duration.ofMinutes(-10)));
+    pass(5);
+    run("DELETE FROM t");
+    pass(10);
+    assertThat(
+            rows("SELECT DISTINCT time < now() FROM tallow_alert_history WHERE state = 'resolved'"))
+        .containsExactly(List.of(1L));
+  }
+
+  @Test
   void quotasDoNotApplyToIt() {
     run(
         "ALTER DATABASE south SET (max_series = 1, max_samples_per_second = 1)",

@@ -3,11 +3,14 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A run that ends late may find rows that are younger than the moment for which it was planned. */
 class LateRunsTest extends AlertStage {
@@ -33,6 +36,35 @@ class LateRunsTest extends AlertStage {
     }
 
     assertThat(raised).containsOnly("lasting");
+  }
+
+  /** A gateway that was cut off finds its alarm closed in the history, and records it again. */
+  @ParameterizedTest
+  @CsvSource({"0 seconds, firing, resolved", "1 hour, pending, cleared"})
+  void aSlowRunEndsAnAlarmAfterItsLatestEntry(String wait, String open, String end) {
+    run("CREATE ALERT hot EVERY '1 second' FOR '%s' AS %s".formatted(wait, WITHOUT_WINDOW));
+    oil("a", 90);
+    // The history is read again 30 s after the start.
+    pass(25);
+    long table = idOf("t");
+    var scans =
+        stage.cluster.holdStorageRequests(request ->
+            request instanceof StorageRequest.Scan scan
+                && scan.targets().getFirst().tableId() == table);
+    pass(2);
+    oil("a", 10);
+    run(
+        "INSERT INTO tallow_alert_history SELECT DISTINCT name, key, now(), '%s' FROM tallow_alert_history"
+            .formatted(end));
+    String latest = "SELECT last(state, time) FROM tallow_alert_history";
+    pass(8);
+    assertThat(rows(latest)).containsExactly(List.of(open));
+
+    scans.complete(null);
+    pass(10);
+
+    assertThat(manager.firing("hot")).isEmpty();
+    assertThat(rows(latest)).containsExactly(List.of(end));
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,7 @@ final class Alarms {
    */
   record Setting(
       Loop loop,
+      LongSupplier clock,
       Notifier notifier,
       Duration life,
       MemoryBudget memory,
@@ -599,8 +601,15 @@ final class Alarms {
     return new History.Entry(alert, alarm.key, time, alarm.state, alarm.since, alarm.details);
   }
 
+  /**
+   * An alarm's entries never go back in time, though a slow run's moment may lie before the latest.
+   * Of two with one time, the later state stands last.
+   */
   private void record(Alarm alarm, long time) {
-    History.Entry entry = entryOf(alarm, time);
+    long latest = alarm.latestEntry == null ? time : alarm.latestEntry.time();
+    // A clock that was far ahead would otherwise date all later entries where nobody reads them.
+    boolean isRead = latest - setting.clock().getAsLong() <= History.LOOK_AHEAD.toNanos();
+    History.Entry entry = entryOf(alarm, isRead ? Math.max(time, latest) : time);
     if (setting.history().test(entry)) {
       alarm.latestEntry = entry;
       alarm.recordedAt = now();

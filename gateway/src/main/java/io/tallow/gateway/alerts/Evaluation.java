@@ -132,12 +132,17 @@ final class Evaluation implements History.Follower {
     phase = Rota.hash(database, name);
     audit = new Audit(history);
     alarms =
-        new Alarms(new Alarms.Setting(loop, notifier, LIFE, memory, audit::record), database, name);
+        new Alarms(
+            new Alarms.Setting(
+                loop, router::checkedWallNanos, notifier, LIFE, memory, audit::record),
+            database,
+            name);
     // It must be raised when there is no memory left for alarms, and it is only one.
     var unlimited = new MemoryBudget("a failure's memory", 1L << 30, ErrorCode.LIMIT_EXCEEDED);
     ownAlarm =
         new Alarms(
-            new Alarms.Setting(loop, notifier, LIFE_OF_A_FAILURE, unlimited, _ -> true),
+            new Alarms.Setting(
+                loop, router::checkedWallNanos, notifier, LIFE_OF_A_FAILURE, unlimited, _ -> true),
             database,
             FAILING);
   }

@@ -42,6 +42,9 @@ final class History {
   /** An open alarm is recorded again this often, so only the last two days need be read. */
   static final Duration RENEWAL = Duration.ofHours(12);
 
+  /** How far past the present it is read, since the gateways' clocks differ. */
+  static final Duration LOOK_AHEAD = Duration.ofMinutes(1);
+
   private static final String CREATE =
       """
       CREATE TABLE IF NOT EXISTS tallow_alert_history (name TEXT, key TEXT, time TIMESTAMPTZ,
@@ -52,9 +55,10 @@ final class History {
   private static final String READ =
       """
       SELECT name, key, last(state, time), last(since, time), max(time)
-      FROM tallow_alert_history WHERE time BETWEEN now() - INTERVAL '2 days' AND now() + INTERVAL '1 minute'
+      FROM tallow_alert_history WHERE time BETWEEN now() - INTERVAL '2 days' AND now() + INTERVAL '%d seconds'
       GROUP BY 1, 2 HAVING last(state, time) IN ('pending', 'firing')\
-      """;
+      """
+          .formatted(LOOK_AHEAD.toSeconds());
 
   private static final String INSERT =
       "INSERT INTO tallow_alert_history (name, key, time, state, since, details) VALUES ";

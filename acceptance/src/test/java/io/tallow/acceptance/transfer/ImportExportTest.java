@@ -511,7 +511,13 @@ class ImportExportTest {
     Path file =
         Files.writeString(folder.resolve("marked.csv"), "time,power\n2026-01-01T00:00:00Z,2\n");
 
-    tallow("import", file, "--table=\uFEFFmarked");
+    // A shell spells the mark, which this process cannot pass on unless its locale is UTF-8.
+    var command =
+        new ArrayList<>(
+            List.of("sh", "-c", "\"$@\" --table=\"$(printf '\\357\\273\\277')marked\"", "sh"));
+    command.addAll(
+        Programs.tallow(List.of("import", file.toString(), "--db=d", "--url=" + client.url())));
+    Programs.run(command);
 
     assertThat(all("d", "marked").rows()).isEmpty();
     assertThat(all("d", "\"\uFEFFmarked\"").rows()).hasSize(1);

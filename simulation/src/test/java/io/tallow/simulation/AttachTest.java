@@ -276,7 +276,7 @@ final class AttachTest extends SqlStage {
               second.stage.await(second.client.sql(DATABASE, "SELECT max(note) FROM t")).status())
           .isEqualTo(503);
       assertThat(Duration.ofNanos(second.stage.world.nanoTime() - began))
-          .isLessThan(Duration.ofSeconds(8));
+          .isLessThan(Duration.ofSeconds(4));
     }
     second.run(
         "INSERT INTO t SELECT now() - INTERVAL '40 days' + g * INTERVAL '1 hour', 'late', 0 FROM generate_series(1, 5) g");

@@ -1,6 +1,6 @@
 # A running node's log was never rotated
 
-**Found by** a model-run outside test of growth. At the brief's rate the leader logs about 20 MB a day, on the disk that holds the Raft log.
+**Found by** a model-run outside test of growth. At the reference load the leader logs about 20 MB a day, on the disk that holds the Raft log.
 
 **Cause.** A log was moved aside only when its node started.
 

@@ -13,3 +13,4 @@
 **Limit.** The 409 stays wherever the replayed entries do not prove the try harmless. That includes a try before the first round of the restore's chain, since a whole catalog does not say when a key was taken.
 
 **Tests.** `EarlierArchiveTest.aSiteThatStillRunsIsTakenOverByItsHandOversNameUnlessItHasCancelled` runs 0.6.0, and got the 409 before the fix. `HandOverTest.aKeyedInsertThatAHandOverCutShortDoesNotRunAtTheNextSite` and `aTryCountsAsRefusedOnlyBetweenTheLastLeasesWordAndACancellation` hold the other side.
+`RefusedTriesTest` shows the fix in the simulator, and has the limit as a test that is expected to fail.

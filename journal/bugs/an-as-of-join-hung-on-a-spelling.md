@@ -17,6 +17,7 @@ Also, `p.time <= now() AND p.time >= since` gave the oldest row once a filter `p
 `start AND end AND since` is `end AND since` with a filter, which looks back. It is also `since` with two filters, which looks forward. No answer is right for both, so it is refused. A `BETWEEN` says that its two ends belong together, and still filters.
 
 **Cost.** Release 0.6.0 answered the joins that are now refused. The error says to write the filter last.
+Its manual promised that the first inequality decides, so the refusal of a subquery's start is a known issue, with `aSubquerysStartThatIsWrittenFirstDecidesAsRelease060Promised` expected to fail.
 
 **Kept.** `p.time <= (SELECT ...) AND p.wind <= f.wind` is near in time, while a literal in that place filters. The difference is in the text of `ON`, the manual states it, and 0.6.0 answers likewise.
 

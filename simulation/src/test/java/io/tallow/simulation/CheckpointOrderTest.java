@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A client writes one row, waits for the reply, and writes another, just after a checkpoint (S26).
@@ -136,13 +137,7 @@ final class CheckpointOrderTest extends SqlStage {
   void whileAnOwnerLacksTheLeadersTimeOnlyAStatementsMomentIsRefused() {
     writeInTurn(Duration.ofMillis(20), 0);
     var archive = StageArchive.start(stage, folder);
-    long deaf =
-        stage.state().leases().all().stream().filter(Lease::isLive).findFirst().orElseThrow().id();
-    stage.cluster.rewriteStorageRequests(request ->
-        request instanceof ShareTime was && was.lease() == deaf
-            ? new ShareTime(0, was.sentAt(), was.until(), was.echo())
-            : request);
-    stage.world.runFor(Duration.ofSeconds(6));
+    keepTheLeadersTimeFromAnOwner();
     Wish earlier = archive.moment();
     long statement = deleteFromOtherTable();
     Wish later = archive.moment();
@@ -160,6 +155,32 @@ final class CheckpointOrderTest extends SqlStage {
           "copy" + i, folder, new Wish(null, Instant.parse(nearest.group(i)).toEpochMilli(), 0));
       assertThat(leadIn("copy" + i)).isIn(0L, 1L);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without that owner's promise, the logs have no cut for that moment",
+      withExceptions = AssertionError.class)
+  void suchAStatementCanBeUndone() {
+    run(tableWithTtl("none"), days(1, 10));
+    var archive = StageArchive.start(stage, folder);
+    keepTheLeadersTimeFromAnOwner();
+    long statement = deleteFromOtherTable();
+    stage.cluster.rewriteStorageRequests(request -> request);
+    archive.awaitRound();
+
+    assertThat(archive.tryRestore("copy", DATABASE, new Wish(null, null, statement), null))
+        .isEmpty();
+  }
+
+  private void keepTheLeadersTimeFromAnOwner() {
+    long deaf =
+        stage.state().leases().all().stream().filter(Lease::isLive).findFirst().orElseThrow().id();
+    stage.cluster.rewriteStorageRequests(request ->
+        request instanceof ShareTime was && was.lease() == deaf
+            ? new ShareTime(0, was.sentAt(), was.until(), was.echo())
+            : request);
+    stage.world.runFor(Duration.ofSeconds(6));
   }
 
   /** The statement waits for the next leader, and so comes before the owners' first promises. */

@@ -2,6 +2,7 @@ package io.tallow.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.TallowException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which inequality of an as-of join decides, where one of its times is a constant. */
 class AsOfBoundsTest {
@@ -102,6 +104,17 @@ class AsOfBoundsTest {
     theNearestRowIsFound(
         "FARMS ASOF JOIN fleet p ON p.time <= now() AND p.time >= since AND power <= length(v.farm)",
         "3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the same text may be meant as a filter, so the join is refused",
+      withExceptions = TallowException.class)
+  void aSubquerysStartThatIsWrittenFirstDecidesAsRelease060Promised() {
+    theNearestRowIsFound(
+        "FARMS ASOF JOIN fleet p ON p.time >= (SELECT min(time) FROM fleet)"
+            + " AND power <= length(v.farm)",
+        "1");
   }
 
   /** A column that is written out filters, as a literal does. No other gives a second answer. */

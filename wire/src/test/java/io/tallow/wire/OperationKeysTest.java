@@ -55,6 +55,12 @@ class OperationKeysTest {
   }
 
   @Test
+  @ExpectedToFail("0.6.0 binds the key to the number, and a key can match only one of the two")
+  void aCancellationsTextIsAlsoThatOfRelease060() {
+    assertThat(new Operation.CancelHandOver(3).keyText()).isEqualTo("CancelHandOver[number=3]");
+  }
+
+  @Test
   void aForcedCancellationIsAnotherRequest() {
     assertThat(new Operation.CancelHandOver(3, true).keyText())
         .isNotEqualTo(new Operation.CancelHandOver(3).keyText());

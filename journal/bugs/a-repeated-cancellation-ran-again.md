@@ -8,4 +8,4 @@
 
 **Cost.** Amid an upgrade, a first try through 0.6.0 still has the number in its key. Its repeat then runs again, as it does in 0.6.0.
 
-**Test.** `OperationKeysTest.aCancellationIsOneRequestWhateverHandOverItFinds`.
+**Test.** `OperationKeysTest.aCancellationIsOneRequestWhateverHandOverItFinds`. `aCancellationsTextIsAlsoThatOfRelease060` shows the cost, and is expected to fail.

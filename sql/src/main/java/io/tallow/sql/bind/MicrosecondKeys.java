@@ -62,7 +62,7 @@ record MicrosecondKeys(MicrosecondRule rule, Node rows) {
 
   private static List<Expression> timesCut(List<Expression> values) {
     return Expressions.map(
-        values, each -> Microseconds.holdsNanoseconds(each.type()) ? Microseconds.cut(each) : each);
+        values, each -> each.type().isTimestamp() ? Microseconds.cut(each) : each);
   }
 
   private Reduction sorted(List<Expression> keys, Reduction.Collected all) {
@@ -125,7 +125,7 @@ record MicrosecondKeys(MicrosecondRule rule, Node rows) {
   }
 
   private boolean isCut(Expression key, Collection<Expression> others) {
-    return Microseconds.holdsNanoseconds(key.type())
+    return key.type().isTimestamp()
         && !rule.ids().keepsKeysExact()
         && rule.covers(key)
         && !isOfOneSeries(key, others)
@@ -161,7 +161,7 @@ record MicrosecondKeys(MicrosecondRule rule, Node rows) {
   }
 
   private static boolean mayHaveNanoseconds(Expression time, Map<Column, Boolean> computed) {
-    if (!Microseconds.holdsNanoseconds(time.type()) || Microseconds.isWhole(time)) {
+    if (!time.type().isTimestamp() || Microseconds.isWhole(time)) {
       return false;
     }
     if (time instanceof Column column) {

@@ -29,6 +29,8 @@ import java.util.Map;
  * <p>The one exception is a comparison with a constant that has nanoseconds, which is exact.
  */
 record MicrosecondRule(Context context, ColumnIds ids) {
+  private static final int LENGTH_IN_MICROSECONDS = "2026-01-05 10:00:00.123456".length();
+
   MicrosecondRule(Scope scope) {
     this(scope.context(), scope.ids());
   }
@@ -36,7 +38,7 @@ record MicrosecondRule(Context context, ColumnIds ids) {
   /** A materialized view's rows are computed once for all clients, so its query stays exact. */
   boolean covers(Expression value) {
     ViewBinder view = context.view();
-    return Microseconds.holdsNanoseconds(value.type().element())
+    return value.type().element().isTimestamp()
         && context.traits().readsMicroseconds()
         && (view == null || view.isPlain());
   }
@@ -149,8 +151,8 @@ record MicrosecondRule(Context context, ColumnIds ids) {
     }
     // A time within the microsecond shows all its zeros.
     Expression text = Calls.cast(Expressions.later(cut(value), 1), TEXT, ZoneOffset.UTC);
-    String example = (value.type().isTimestamp() ? "2026-01-05 " : "") + "10:00:00.123456";
-    Expression start = Calls.call(Operation.LEFT, TEXT, text, Calls.integer(example.length()));
+    Expression start =
+        Calls.call(Operation.LEFT, TEXT, text, Calls.integer(LENGTH_IN_MICROSECONDS));
     return Calls.call(
         Operation.CASE,
         array.type(),
@@ -186,9 +188,7 @@ record MicrosecondRule(Context context, ColumnIds ids) {
   }
 
   private static boolean isFiner(Expression value) {
-    return value instanceof Constant
-        && Microseconds.holdsNanoseconds(value.type())
-        && !Microseconds.isWhole(value);
+    return value instanceof Constant && value.type().isTimestamp() && !Microseconds.isWhole(value);
   }
 
   private static Expression cut(Expression value) {

@@ -18,11 +18,6 @@ import java.util.List;
 public final class Microseconds {
   private Microseconds() {}
 
-  /** Whether values of a type can be finer than a PostgreSQL client holds them. */
-  public static boolean holdsNanoseconds(ValueType type) {
-    return type.isTimestamp() || type == ValueType.TIME;
-  }
-
   public static Expression cut(Expression time) {
     if (isWhole(time)) {
       return time;

@@ -74,6 +74,7 @@ class AsOfBoundsTest {
           FARMS ASOF JOIN fleet p ON power > (SELECT 0) AND p.time <= now() @ 1
           FARMS ASOF JOIN fleet p ON p.time > '2020-01-01' AND p.time <= (SELECT now()) AND p.time >= since @ 3
           FARMS ASOF JOIN fleet p ON p.time BETWEEN '2020-01-01' AND now() AND p.time >= since @ 1
+          FARMS ASOF JOIN fleet p ON p.time BETWEEN (SELECT min(time) FROM fleet) AND (SELECT now()) AND p.time >= since @ 1
           FARMS ASOF JOIN fleet p ON power > (SELECT 1 WHERE v.farm > 'a') AND p.time <= checked @ 2
           (SELECT now() AS at) f ASOF JOIN fleet p ON power > (SELECT 0) AND p.time <= at @ 3
           (SELECT 1 AS kw UNION ALL SELECT 9) f ASOF JOIN fleet p ON power > kw AND p.time < (SELECT now()) @ 2

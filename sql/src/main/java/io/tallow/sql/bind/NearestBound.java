@@ -206,7 +206,7 @@ final class NearestBound {
    * It does not if a start is written first, as in a BETWEEN, or if it is from a table's time.
    */
   private boolean endsRange(Bound end, List<Bound> highest) {
-    return precedesStarts(end, highest) && !isLiteralAfterAStart(end);
+    return precedesStarts(end, highest) && !isFilterAfterAStart(end);
   }
 
   private boolean precedesStarts(Bound end, List<Bound> highest) {
@@ -220,8 +220,8 @@ final class NearestBound {
                 each.isOfTime() && !each.test.isBelow() && !isFromRowsTime(each.test.right()));
   }
 
-  private boolean isLiteralAfterAStart(Bound end) {
-    return end.origin == Origin.LITERAL
+  private boolean isFilterAfterAStart(Bound end) {
+    return (end.origin == Origin.LITERAL || endsOfBetween.contains(end.position))
         && alike(end, bounds).stream()
             .anyMatch(each -> !each.test.isBelow() && each.position < end.position);
   }

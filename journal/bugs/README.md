@@ -261,6 +261,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Queries and views
 
+- [A range of subqueries turned an as-of join around](a-range-of-subqueries-turned-an-as-of-join-around.md) (`AsOfBoundsTest`)
 - [A factor from a left join](a-factor-from-a-left-join.md) (`TimeWeightedTest`)
 - [A far date failed a comparison](a-far-date-failed-a-comparison.md) (`FarDatesTest`)
 - [A later WITH query was taken for a table](a-later-with-query-was-taken-for-a-table.md) (`ExactMeaningTest`)
@@ -350,7 +351,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 ## Nanoseconds over PostgreSQL
 
 - [An aggregate counted nanoseconds](an-aggregate-counted-nanoseconds.md) (`MicrosecondKeysTest`)
-- [A time of day missed its row](a-time-of-day-missed-its-row.md) (`MicrosecondKeysTest`)
+- [A time of day missed its row](a-time-of-day-missed-its-row.md), open (`MicrosecondKeysTest`)
 - [A bound at 999 nanoseconds](a-bound-at-999-nanoseconds.md) (`StatedMeaningTest`)
 - [A copy refused for integer tags](a-copy-refused-for-integer-tags.md) (`NanosecondsTest`)
 - [A delete by a copied time](a-delete-by-a-copied-time.md) (`NanosecondsTest`)
@@ -838,6 +839,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Alerts
 
+- [A longer window refuted a total](a-longer-window-refuted-a-total.md) (`StretchedTotalsTest`)
 - [A late run let a spike pass `FOR`](a-late-run-let-a-spike-pass-for.md) (`LateRunsTest`)
 - [A burst of alarms jammed a narrow link](a-burst-jammed-a-narrow-link.md) (`AlertLimitsTest`)
 - [A restart after a swap resolved an alarm](a-restart-after-a-swap-resolved-an-alarm.md) (`HeldAlarmsTest`)

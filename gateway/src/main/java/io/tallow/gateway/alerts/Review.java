@@ -9,6 +9,7 @@ import io.tallow.model.Alert;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.WindowEnds;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Review {
   /** Alarms that aged out at different runs need a query each, so they take turns. */
   private static final int MOST_QUERIES = 3;
+
+  private static final long RUN_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long LONGEST_STRETCH_NANOS = Duration.ofSeconds(15).toNanos();
 
   private final AlertSql sql;
   private final Router router;
@@ -94,11 +98,17 @@ final class Review {
           if (isSound && ends.endSurvey()) {
             return ask(earlier, keys, ends);
           }
-          if (isSound) {
+          if (isSound && !(ends.hasTotal() && isStretched(earlier))) {
             alarms.refute(earlier, keys.stream().filter(search.missing::contains).toList());
           }
           return completedFuture(null);
         });
+  }
+
+  /** Whether the second look's windows are so much longer than the alert's that totals differ. */
+  private boolean isStretched(Sighting earlier) {
+    long slack = Math.min(2 * rule.everyNanos() + RUN_NANOS, LONGEST_STRETCH_NANOS);
+    return router.checkedWallNanos() - earlier.now() > slack;
   }
 
   /** Strikes out the keys that a result has. */

@@ -26,6 +26,7 @@ public final class WindowEnds {
   private boolean isSurvey = true;
   private boolean hasEarlyEnd;
 
+  private boolean hasTotal;
   private boolean isComputingBound;
 
   public WindowEnds(long now) {
@@ -52,6 +53,15 @@ public final class WindowEnds {
    */
   public void setComputingBound(boolean isComputing) {
     isComputingBound = isComputing;
+  }
+
+  /** Notes an aggregate that grows with its window, as a sum does. */
+  public void noteTotal() {
+    hasTotal = true;
+  }
+
+  public boolean hasTotal() {
+    return hasTotal;
   }
 
   /** Takes a window's end, and gives whether it moves on with the clock. */

@@ -38,6 +38,13 @@ final class LaterRows {
     return clock == null ? null : clock.ends().formerEnd();
   }
 
+  static void noteTotal(Context context) {
+    Session.Clock clock = pastClock(context);
+    if (clock != null) {
+      clock.ends().noteTotal();
+    }
+  }
+
   private static Session.@Nullable Clock pastClock(Context context) {
     // A query that looks back has no template, and a look at the session would spoil one.
     return context.conditions() != null || !context.session().looksBack()

@@ -1,0 +1,17 @@
+# A longer window refuted a total
+
+**Found by** a tester of the fix for time-weighted alarms with an early end.
+
+**How it showed.** An alert had `HAVING avg(wind) > 5 AND sum(power) < 130`, and every real window had 100. Its alarm was held while the collector was silent, resolved at the first part of the backlog, and fired again with the rest. One on the last whole period resolved when its collector stopped amid a period. `integral` did the same.
+
+**Cause.** The [second look](../when-an-alarm-ends.md) keeps a window's start and moves its end. A total over that longer window passed the limit, which counted as a refutation.
+
+**Fix.** If the query has a `sum` or a time-weighted total, a second look refutes only while its window has grown by at most two periods and a second, and by at most 15 s. A total that really rises is refuted by the first look after its row has gone.
+
+**Wrong guess.** I also kept early ends in place for totals, believing that the end of the last whole period jumps by a period. It moves with the clock, so that only held four sound cases of `HeldAlarmsTest`.
+
+**Cost.** An alarm on a total ends five minutes late if its period is over 15 s, or if its turbine recovers during a silence.
+
+**What remains.** Those seconds can still tip a total that is that near its limit. A `count` is left as it was: it guards many alerts on other aggregates, and a silent turbine's alarm must end with its first row. Only a window that slides to each key's newest row would be exact, and the second look is one query for all keys.
+
+**Tests.** Four cases of `StretchedTotalsTest` failed before the fix. `aTotalThatRisesEndsItsAlarmAtOnce` passes either way.

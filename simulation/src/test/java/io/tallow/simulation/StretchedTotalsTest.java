@@ -1,0 +1,67 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A second look reads a longer window than the alert's, so its totals are larger (S31). */
+class StretchedTotalsTest extends AlertStage {
+  private static final String LAST_MINUTE =
+      "SELECT farm FROM t WHERE time >= now() - INTERVAL '1 minute' AND time < now()"
+          + " GROUP BY 1 HAVING avg(oil) > 5 AND %s < 780";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sum(oil)", "integral(oil, time)"})
+  void theFirstPartOfABacklogEndsNoAlarm(String total) {
+    sendSecondsAgo(0, 120);
+    fire(LAST_MINUTE.formatted(total));
+    pass(200);
+
+    sendSecondsAgo(90, 200);
+    pass(10);
+
+    assertThat(resolved).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sum(oil)", "integral(oil, time)"})
+  void aCollectorThatStopsAmidAPeriodEndsNoAlarm(String total) {
+    sendSecondsAgo(0, 180);
+    run(
+        """
+        CREATE ALERT hot EVERY '1 second' AS SELECT farm FROM t
+        WHERE time >= date_bin('1 minute', now()) - INTERVAL '1 minute' AND time < date_bin('1 minute', now())
+        GROUP BY 1 HAVING count(*) >= 55 AND %s < 780
+        """
+            .formatted(total));
+    String isLateInItsPeriod = "SELECT 1 WHERE extract(second FROM now()) BETWEEN 40 AND 45";
+    for (int second = 0; second < 10 || rows(isLateInItsPeriod).isEmpty(); second++) {
+      pass(1);
+      sendSecondsAgo(0, 0);
+    }
+    assertThat(manager.firing("hot", "farm")).containsExactly("a");
+
+    pass(100);
+
+    assertThat(resolved).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sum(oil)", "integral(oil, time)"})
+  void aTotalThatRisesEndsItsAlarmAtOnce(String total) {
+    sendSecondsAgo(0, 120);
+    fire(LAST_MINUTE.formatted(total));
+
+    oil("a", 900);
+    pass(5);
+
+    assertThat(manager.firing("hot")).isEmpty();
+  }
+
+  private void sendSecondsAgo(int least, int most) {
+    run(
+        "INSERT INTO t SELECT 'a', now() - n * INTERVAL '1 s', 10 FROM generate_series(%d, %d) n"
+            .formatted(least, most));
+  }
+}

@@ -294,6 +294,24 @@ final class HandOverTest extends SqlStage {
   }
 
   @Test
+  void aRestoreThatIsCancelledWhileItWaitsForThatRoundTakesNothingOver() {
+    Stage there = new Stage(2);
+    long id = startRestore(there, handOverAtVersion6());
+    runBothUntil(there, () -> there.isAt("restore", "commit"));
+    there.world.runFor(Duration.ofSeconds(1));
+    there.await(there.ask(new AdminRequest.CancelProcedure(id)));
+    there.until("its end", () -> there.ledger().result(id) != null);
+
+    archive.awaitRound();
+    there.world.runFor(Duration.ofSeconds(15));
+
+    assertThat(outcomes()).isEmpty();
+    Stage old = archive.stage();
+    long number = old.state().archive().handOver().number();
+    assertThat(old.run(new Operation.CancelHandOver(number)).failure()).isNull();
+  }
+
+  @Test
   void aRoundThatWasUnderWayAtTheCancellationProvesNothing() throws IOException {
     Wish named = handOverAtVersion6();
     archive.awaitRound();
@@ -448,6 +466,16 @@ final class HandOverTest extends SqlStage {
 
     stage.world.runFor(Duration.ofSeconds(20));
     assertThat(cancel()).contains(TAKEN);
+  }
+
+  @Test
+  void aTakeoverThatCannotBeOverruledIsNamedInTheError() {
+    begin();
+    assertThat(restoreBeforeTheNextRound(handOver())).isEmpty();
+    failUploads(stage, "/overruled-", new IOException("403: AccessDenied"));
+    assertThat(stage.run(new Operation.CancelHandOver(number(), true)).failure())
+        .asString()
+        .contains("another site has taken over", "AccessDenied", "is not recorded");
   }
 
   private void refuseRecordsFor(Duration outage) {

@@ -121,7 +121,12 @@ record HandOverOutcome(ArchiveFolder folder, String clusterId, long number) {
 
   private CompletableFuture<Done> overrule(int attempt) {
     String file = ArchiveFolder.overrulingOf(idOf(attempt));
-    return inTime(folder.files().writeIfAbsent(file, CANCELLED.getBytes(UTF_8)));
+    return inTime(folder.files().writeIfAbsent(file, CANCELLED.getBytes(UTF_8)))
+        .exceptionally(failure -> {
+          TallowException error = TallowException.of(failure);
+          throw new TallowException(
+              error.code(), "another site has taken over, and " + error.getMessage());
+        });
   }
 
   private <T> CompletableFuture<T> inTime(CompletableFuture<T> work) {

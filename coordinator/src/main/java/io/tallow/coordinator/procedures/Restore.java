@@ -586,12 +586,12 @@ public sealed interface Restore extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       if (job.handOver() != null || job.namedHandOver() != 0) {
-        return context
-            .folders()
-            .call(
-                job.folder(),
-                index -> confirm(context).thenCompose(_ -> take(index)),
-                _ -> show(context, List.of()));
+        // A call outlives a cancelled procedure, so the one that waits must write nothing.
+        FolderCalls folders = context.folders();
+        return folders.call(
+            job.folder(),
+            _ -> confirm(context),
+            _ -> folders.call(job.folder(), this::take, _ -> show(context, List.of())));
       }
       Whole whole = job.whole();
       return whole == null || whole.tokens() != null

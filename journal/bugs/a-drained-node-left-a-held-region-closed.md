@@ -10,4 +10,6 @@
 
 **Wrong guess.** I first allowed it only while the region awaited its flush. A release ends that state, so the move lost its target halfway and chose another small node.
 
-**Test.** `LessMemoryTest.itReturnsToTheLargeNodeIfThatRestartsAmidItsDrain` failed before the fix.
+**What stays open.** A model-run outside test saw that the drain succeeds in between, since the failover has emptied the node. An operator who then switches the node off would close the region. No fix was tried, for lack of time.
+
+**Tests.** `LessMemoryTest.itReturnsToTheLargeNodeIfThatRestartsAmidItsDrain` failed before the fix. `thatDrainDoesNotSucceedMeanwhile` is expected to fail.

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All storage nodes crash, and come back with too little memory for any region's tail. */
 final class LessMemoryTest {
@@ -106,6 +107,24 @@ final class LessMemoryTest {
     assertThat(stage.run(new Operation.Drain(held.large)).failure()).isNull();
     assertThat(stage.regionsOn(held.large)).isZero();
     stage.settle();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the failover empties the node, which ends its drain before the region returns",
+      withExceptions = AssertionError.class)
+  void thatDrainDoesNotSucceedMeanwhile() {
+    var held = holdAFlush();
+    Stage stage = held.stage;
+    long drain = stage.await(stage.start(new Operation.Drain(held.large))).id();
+    held.assertStaysFor(Duration.ofSeconds(3));
+
+    stage.killForAWhile(stage.world.machine(held.large), Duration.ofSeconds(5));
+    stage.until("its closing", () -> !held.serves());
+    stage.until("its return", held::serves);
+
+    var result = stage.ledger().result(drain);
+    assertThat(result != null && result.failure() == null).as("the drain has succeeded").isFalse();
   }
 
   @Test

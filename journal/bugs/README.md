@@ -129,6 +129,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [INSERTs with NULLs starved queries](inserts-with-nulls-starved-queries.md) (`FailedClearingTest`)
 - [Masks that kept a whole list](masks-that-kept-a-whole-list.md) (`CorrectionMemoryTest`)
 - [Reloads filled the catalog with copies](reloads-filled-the-catalog-with-copies.md) (`CatalogSizeTest`)
+- [Copies that gave way misled UNDROP](a-copy-that-gave-way-misled-undrop.md) (`CatalogSizeTest`)
 - [Small updates made every scan slow](small-updates-made-scans-slow.md) (`CorrectionTest`, `MaskIndexTest`)
 - [Ties under an aggregate](ties-under-an-aggregate.md) (`LimitsTest`)
 - [A correction lost the order below its LIMIT](a-correction-lost-the-order-below-its-limit.md) (`CorrectedLimitsTest`)
@@ -500,6 +501,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [A failed cancellation still counted](a-failed-cancellation-still-counted.md) (`HandOverTest`)
 - [A restore missed a cancellation by 0.6.0](a-restore-missed-a-cancellation-by-0-6-0.md) (`HandOverTest`, `S3ArchiveTest`)
 - [A running restore missed a cancellation](a-running-restore-missed-a-cancellation.md) (`HandOverTest`)
+- [A cancelled restore took the hand-over](a-cancelled-restore-took-the-hand-over.md) (`HandOverTest`)
 - [A forced cancellation gave up its record at the first error](a-forced-cancellation-gave-up-its-record.md) (`HandOverTest`)
 - [A forced cancellation after a rehearsal left no trace](a-forced-cancellation-left-no-trace.md) (`HandOverTest`)
 - [A hand-over from 0.6.0 was refused](a-hand-over-from-0-6-0-was-refused.md) (`EarlierArchiveTest`, `HandOverTest`)

@@ -7,7 +7,7 @@
 **Cause.** Each commit kept a copy for the whole undrop window, and was refused without room for it, as a `TRUNCATE` is.
 
 **Fix.** A kept table records that it is such a copy, and copies give way (`KeptCopies`). At each commit that brings one, the leader keeps each table's latest copy if it fits beside the dropped and truncated tables. Earlier copies stay within a quarter of the room for kept tables, and the table with the most loses its oldest first.
-If even the staged table is refused for a limit, the gateway commits without it. Dropped and truncated tables never go early.
+If even the staged table is refused for a limit, the gateway commits without it. Dropped and truncated tables never go early. [A later fix](a-copy-that-gave-way-misled-undrop.md) narrowed both rules.
 
 | Option | Why not |
 |---|---|

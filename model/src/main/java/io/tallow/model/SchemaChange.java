@@ -204,9 +204,13 @@ public sealed interface SchemaChange {
     @Since(5)
     public record Sender(String host, int port, long statement) {}
 
-    /** A staged table with the rows that the block deletes from another, to be kept for UNDROP. */
+    /**
+     * A staged table with the rows that the block deletes from another, to be kept for UNDROP.
+     *
+     * @param staged null if there was no room for it
+     */
     @Since(7)
-    public record Copy(long tableId, String staged) {}
+    public record Copy(long tableId, @Nullable String staged) {}
 
     public Block(
         String database, List<SchemaChange> changes, List<SeenTable> seen, long databaseId) {

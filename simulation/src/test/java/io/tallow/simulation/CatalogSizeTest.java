@@ -40,10 +40,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The catalog is bounded in bytes, and travels in pages. */
 final class CatalogSizeTest {
   private static final String GREEDY = "greedy";
+  private static final String NEW_TABLE = "CREATE TABLE u%d (k INT PRIMARY KEY)";
 
   private final Stage stage = new Stage(1);
 
@@ -131,18 +133,14 @@ final class CatalogSizeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"TRUNCATE u", "CREATE TABLE u%d (k INT PRIMARY KEY)"})
+  @ValueSource(strings = {"TRUNCATE u", NEW_TABLE})
   void aReloadCommitsWithoutItsCopyIfTheCatalogIsFull(String filler) {
     join(Role.GATEWAY, 2 << 20);
     var client = new TextClient(stage.world, stage.cluster);
     client.decide(GREEDY, "CREATE TABLE u (k INT PRIMARY KEY)");
     client.decide(GREEDY, "CREATE TABLE t (k INT PRIMARY KEY)");
     client.decide(GREEDY, "INSERT INTO t VALUES (1)");
-    String refusal = "";
-    for (int count = 0; count < 200 && refusal.isEmpty(); count++) {
-      refusal = client.decide(GREEDY, filler.formatted(count)).error();
-    }
-    assertThat(refusal).contains("the catalog is full");
+    fill(client, filler);
     long charged = stage.state().catalogCharges().total();
 
     String reload = "BEGIN; DELETE FROM t; INSERT INTO t VALUES (2); COMMIT";
@@ -151,6 +149,113 @@ final class CatalogSizeTest {
     assertThat(client.decide(GREEDY, "SELECT k FROM t").rows().rows()).hasToString("[[2]]");
     assertThat(client.decide(GREEDY, "UNDROP TABLE t AS old").error()).contains("nothing is kept");
     assertThat(stage.state().catalogCharges().total()).isEqualTo(charged);
+  }
+
+  @Test
+  void otherTablesReloadsDoNotPushOutATablesOnlyCopy() {
+    join(Role.GATEWAY, 2 << 20);
+    var client = new TextClient(stage.world, stage.cluster);
+    int tables = 20;
+    for (int table = 0; table < tables; table++) {
+      succeed(client, "CREATE TABLE t" + table + " (k INT PRIMARY KEY)");
+      succeed(client, "INSERT INTO t" + table + " VALUES (7)");
+    }
+
+    for (int table = 0; table < tables; table++) {
+      succeed(client, "BEGIN; DELETE FROM t" + table + "; COMMIT");
+    }
+
+    assertThat(undrop(client, "t0")).isEqualTo("7");
+    assertThat(client.decide(GREEDY, "UNDROP TABLE t" + (tables - 1)).error())
+        .contains("nothing is kept");
+  }
+
+  @Test
+  void earlierCopiesGiveWayToANewOneInAFullCatalog() {
+    TextClient client = reloaded(10);
+    fill(client, NEW_TABLE);
+
+    for (int count = 11; count <= 15; count++) {
+      succeed(client, reload(count));
+    }
+
+    assertThat(undrop(client, "t")).isEqualTo("14");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN; DELETE FROM t; COMMIT", "TRUNCATE t"})
+  void aReloadWithoutRoomForItsCopyIsRefusedIfUndropWouldGiveOlderRows(String emptying) {
+    TextClient client = reloaded(0);
+    succeed(client, emptying);
+    succeed(client, "INSERT INTO t VALUES (1)");
+    fill(client, NEW_TABLE);
+
+    assertThat(client.decide(GREEDY, reload(2)).error()).contains("no room", "WHERE true");
+
+    assertThat(client.decide(GREEDY, "SELECT k FROM t").rows().rows()).hasToString("[[1]]");
+    assertThat(undrop(client, "t")).isEqualTo("0");
+    succeed(client, reload(2));
+  }
+
+  @Test
+  void amongKeptTablesThatFillTheirRoomACopyOnlyReplacesAnother() {
+    TextClient client = reloaded(1);
+    succeed(client, "CREATE TABLE u (k INT PRIMARY KEY)");
+    fill(client, "TRUNCATE u");
+    succeed(client, "INSERT INTO u VALUES (1)");
+
+    succeed(client, reload(2));
+
+    assertThat(client.decide(GREEDY, "BEGIN; DELETE FROM u; COMMIT").error()).contains("no room");
+    assertThat(client.decide(GREEDY, "SELECT k FROM u").rows().rows()).hasToString("[[1]]");
+    assertThat(undrop(client, "t")).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the new copy needs room before the commit can remove the old one",
+      withExceptions = AssertionError.class)
+  void aReloadIsNeverRefused() {
+    TextClient client = reloaded(1);
+    fill(client, NEW_TABLE);
+    succeed(client, reload(2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "earlier copies give way only to staged tables",
+      withExceptions = AssertionError.class)
+  void earlierCopiesGiveWayToANewTable() {
+    TextClient client = reloaded(10);
+    fill(client, NEW_TABLE);
+    assertThat(client.decide(GREEDY, "SELECT * FROM system.dropped_tables").rows().rows())
+        .hasSize(1);
+  }
+
+  /** Table t held 0 at first, and then the number of each reload. */
+  private TextClient reloaded(int times) {
+    join(Role.GATEWAY, 2 << 20);
+    var client = new TextClient(stage.world, stage.cluster);
+    succeed(client, "CREATE TABLE t (k INT PRIMARY KEY)");
+    succeed(client, "INSERT INTO t VALUES (0)");
+    IntStream.rangeClosed(1, times).forEach(count -> succeed(client, reload(count)));
+    return client;
+  }
+
+  private static String reload(int value) {
+    return "BEGIN; DELETE FROM t; INSERT INTO t VALUES (" + value + "); COMMIT";
+  }
+
+  private static void succeed(TextClient client, String statement) {
+    assertThat(client.decide(GREEDY, statement).error()).as(statement).isEmpty();
+  }
+
+  private static void fill(TextClient client, String filler) {
+    String refusal = "";
+    for (int count = 0; count < 200 && refusal.isEmpty(); count++) {
+      refusal = client.decide(GREEDY, filler.replace("%d", "" + count)).error();
+    }
+    assertThat(refusal).contains("the catalog is full");
   }
 
   @Test

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tallow.coordinator.procedures.ChangeTables.Prepared;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.draft.DraftTable;
 import io.tallow.model.draft.SchemaEditor;
 import io.tallow.wire.RegionSpec;
@@ -67,16 +69,38 @@ final class BlockCommit {
     Map<Long, TableSchema> staged = new LinkedHashMap<>();
     for (SchemaChange.Block.Copy copy : plan.copies()) {
       DraftTable table = requireNonNull(plan.draft().touched(copy.tableId()));
-      staged.put(copy.tableId(), plan.staged(copy.staged(), table));
+      String name = copy.staged();
+      if (name == null) {
+        requireNothingKept(table);
+      } else {
+        staged.put(copy.tableId(), plan.staged(name, table));
+      }
     }
     List<Long> surplus = new KeptCopies(context, plan.draft().databaseId()).surplus(staged);
     staged.forEach((tableId, copy) -> {
-      if (dropped.keeps(false) && !surplus.contains(copy.id())) {
-        keep(requireNonNull(plan.draft().touched(tableId)), copy);
+      DraftTable table = requireNonNull(plan.draft().touched(tableId));
+      if (surplus.contains(copy.id())) {
+        requireNothingKept(table);
+      } else if (dropped.keeps(false)) {
+        keep(table, copy);
       }
       changes.add(new Change.TableRemoved(copy.id()));
     });
     return surplus;
+  }
+
+  /** Without this copy, UNDROP would give older rows as if the block had deleted those. */
+  private void requireNothingKept(DraftTable table) {
+    for (String name : List.of(requireNonNull(table.origin()).name(), table.schema().name())) {
+      if (dropped.keeps(false) && !dropped.under(name).isEmpty()) {
+        throw new TallowException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "there is no room to keep the deleted rows of \""
+                + name
+                + "\", and UNDROP would give older ones; free those with PURGE TABLE, or keep"
+                + " nothing by writing DELETE ... WHERE true");
+      }
+    }
   }
 
   /** The copy's regions are kept as if a truncation had taken them from the table. */

@@ -61,9 +61,14 @@ public record CatalogRoom(ClusterState state, CoordinatorConfig config) {
     }
   }
 
+  /** By how much a database may grow. */
+  long left(long databaseId) {
+    return shareOf(databaseId).bytes() - state.catalogCharges().of(databaseId);
+  }
+
   /** The most that a database's kept tables may take, which now take {@code kept}. */
   long toKeep(long databaseId, long kept) {
-    long left = shareOf(databaseId).bytes() - (state.catalogCharges().of(databaseId) - kept);
+    long left = left(databaseId) + kept;
     return left - left / 8;
   }
 

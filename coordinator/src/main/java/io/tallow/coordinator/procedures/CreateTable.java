@@ -69,9 +69,12 @@ sealed interface CreateTable extends Task {
           context.catalog().countTablesOf(databaseId) + 1L,
           CatalogLimits.TABLES);
       List<KeyRange> ranges = NewRegions.rangesOfNewTable(context, databaseId, request.regions());
-      context
-          .room()
-          .require(databaseId, CatalogBytes.of(table) + (long) ranges.size() * CatalogBytes.REGION);
+      List<Change> removals =
+          new KeptCopies(context, databaseId)
+              .makeRoom(CatalogBytes.of(table) + (long) ranges.size() * CatalogBytes.REGION);
+      if (!removals.isEmpty()) {
+        return context.next(this, removals);
+      }
       return NewRegions.prepare(
           context,
           table,

@@ -8,6 +8,7 @@ import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
 import io.tallow.procedure.Submission;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Says which procedure carries out each schema change, and under which locks. */
@@ -95,7 +96,9 @@ public final class SchemaChanges {
     Stream<String> names =
         Stream.concat(
             changes.stream().flatMap(SchemaChanges::namesIn),
-            block.allCopies().stream().map(SchemaChange.Block.Copy::staged));
+            block.allCopies().stream()
+                .map(SchemaChange.Block.Copy::staged)
+                .filter(Objects::nonNull));
     return changes.stream().anyMatch(SchemaChanges::changesView)
         ? onDatabase(type, block, first)
         : onTables(type, block, names.toList(), first);

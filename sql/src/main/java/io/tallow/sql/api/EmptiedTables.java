@@ -69,17 +69,19 @@ final class EmptiedTables {
         done =
             done.thenCompose(_ ->
                 store(cluster, database, origin, name, rows)
-                    .thenApply(_ -> copies.add(new SchemaChange.Block.Copy(id, name)))
-                    .exceptionallyCompose(EmptiedTables::unlessForWantOfRoom));
+                    .thenApply(_ -> new SchemaChange.Block.Copy(id, name))
+                    .exceptionallyCompose(failure -> withoutRoom(id, failure))
+                    .thenApply(copies::add));
       }
     }
     return done.thenApply(_ -> copies);
   }
 
-  /** The client has not asked for the copy, and its commit needs no such room. */
-  private static CompletableFuture<Boolean> unlessForWantOfRoom(Throwable failure) {
+  /** The client has not asked for the copy, so the leader may commit without it. */
+  private static CompletableFuture<SchemaChange.Block.Copy> withoutRoom(
+      long tableId, Throwable failure) {
     return TallowException.of(failure).code() == ErrorCode.LIMIT_EXCEEDED
-        ? CompletableFuture.completedFuture(false)
+        ? CompletableFuture.completedFuture(new SchemaChange.Block.Copy(tableId, null))
         : CompletableFuture.failedFuture(failure);
   }
 

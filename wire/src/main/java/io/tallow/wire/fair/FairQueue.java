@@ -42,9 +42,6 @@ final class FairQueue {
    */
   private static final long HEAD_START_NANOS = Duration.ofMillis(20).toNanos();
 
-  /** Each other tenant must use as much before a debt is paid, so this is divided among them. */
-  private static final long MOST_DEBT_NANOS = Duration.ofSeconds(1).toNanos();
-
   private static final long LONG_WAIT_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final Duration SWEEP_PERIOD = Duration.ofMillis(50);
@@ -75,7 +72,6 @@ final class FairQueue {
         free += amount;
         tenant.held -= amount;
         tenant.used += Math.max(1, (long) (cost / weightOf(tenant)));
-        tenant.used = Math.min(tenant.used, floor + headStart() + MOST_DEBT_NANOS / tenants.size());
         rank.used += Math.max(1, cost);
         uncount(job, tenant);
       }
@@ -247,18 +243,14 @@ final class FairQueue {
     turn.rank.waiting.remove(turn);
     free -= turn.amount;
     tenant.held += turn.amount;
-    if (tenant.used - headStart() > floor) {
-      floor = tenant.used - headStart();
+    if (tenant.used - HEAD_START_NANOS > floor) {
+      floor = tenant.used - HEAD_START_NANOS;
       debts.values().removeIf(used -> used <= floor);
     }
     tenant.floor = Math.max(tenant.floor, turn.rank.used);
     if (tenant.nextRank() == null) {
       contenders.remove(tenant);
     }
-  }
-
-  private long headStart() {
-    return Math.min(HEAD_START_NANOS, MOST_DEBT_NANOS / 2 / tenants.size());
   }
 
   private double weightOf(Tenant tenant) {

@@ -12,9 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The one place where a request is admitted, or refused for overload. It keeps so few requests
@@ -94,13 +92,12 @@ public final class Door {
   public Door(Loop loop, int cores) {
     this.loop = loop;
     int mostBulk = BULK_PLACES * cores;
-    turns = new SharedLoop(loop);
     writes = new Lane(LIVE_STAY_NANOS, LEAST_LIVE, LEAST_LIVE, MOST_LIVE);
-    // Plans differ a hundredfold in cost, so turns by count would starve a tenant with cheap ones.
-    queries = new Lane(LIVE_STAY_NANOS, LEAST_LIVE, LEAST_LIVE, MOST_LIVE, turns::usedBy);
+    queries = new Lane(LIVE_STAY_NANOS, LEAST_LIVE, LEAST_LIVE, MOST_LIVE);
     backlogs = new Lane(BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
     wideQueries = new Lane(BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
     admin = new Lane(LIVE_STAY_NANOS, ADMIN_PLACES, ADMIN_PLACES, ADMIN_PLACES);
+    turns = new SharedLoop(loop);
     planning = new Planning(loop, turns);
     heavyQueries = new HeavyQueries(loop);
     lateness = new Lateness(loop, LIVE_STAY_NANOS);
@@ -337,16 +334,7 @@ public final class Door {
     long quickest = Long.MAX_VALUE;
 
     Lane(long stayNanos, double least, int first, double most) {
-      this(stayNanos, least, first, most, null);
-    }
-
-    Lane(
-        long stayNanos,
-        double least,
-        int first,
-        double most,
-        @Nullable ToLongFunction<String> usedBy) {
-      this.window = new Window(loop, first, SHORTAGE, usedBy);
+      this.window = new Window(loop, first, SHORTAGE);
       this.stayNanos = stayNanos;
       this.least = least;
       this.most = most;

@@ -7,6 +7,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedLoop;
+import io.tallow.wire.fair.Window.Kind;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.Cores;
 import io.tallow.wire.simulated.Machine;
@@ -49,10 +50,12 @@ class DearPlansTest {
   }
 
   /** One pass through these tenants takes longer than the modest one's pauses. */
-  @ParameterizedTest
-  @CsvSource({"50, 1", "50, 2", "200, 1"})
-  void manyTenantsDoNotKeepAModestOneAtTheDoor(int others, int clientsOfEach) {
-    fillTheLoop(others, clientsOfEach);
+  @Test
+  @ExpectedToFail(
+      value = "the door takes tenants in turn, whatever their plans cost",
+      withExceptions = AssertionError.class)
+  void manyTenantsDoNotKeepAModestOneAtTheDoor() {
+    fillTheLoop(50, 1);
 
     assertThat(unansweredDashboards()).isZero();
   }
@@ -62,11 +65,50 @@ class DearPlansTest {
       value = "a turn is charged for all the time that passes, also in a pause of the process",
       withExceptions = AssertionError.class)
   void aPauseDuringItsTurnDoesNotGetAModestTenantRefused() {
-    fillTheLoop(50, 1);
+    fillTheLoop(10, 8);
 
-    loop.execute(() -> ask("modest", "dashboard", SMALL.plusMillis(200)));
+    loop.execute(() -> ask("modest", "dashboard", SMALL.plusSeconds(1)));
 
     assertThat(unansweredDashboards()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its writes use up its share, so its queries get no place to be planned",
+      withExceptions = AssertionError.class)
+  void aTenantsWritesDoNotStarveItsQueries() {
+    fillTheLoop(10, 8);
+
+    startWriters("modest");
+
+    assertThat(unansweredDashboards()).isZero();
+  }
+
+  @Test
+  void anotherTenantsWritesDoNotStarveAModestTenant() {
+    fillTheLoop(10, 8);
+
+    startWriters("writer");
+
+    assertThat(unansweredDashboards()).isZero();
+  }
+
+  private void startWriters(String tenant) {
+    for (int i = 0; i < 64; i++) {
+      loop.execute(() -> repeatWrite(tenant));
+    }
+  }
+
+  private void repeatWrite(String tenant) {
+    Job job = Job.unmetered(loop, tenant);
+    door.admit(job, Kind.WRITE)
+        .thenAcceptAsync(
+            pass -> {
+              spend(SMALL);
+              pass.finish();
+            },
+            turns.of(job))
+        .whenComplete((_, _) -> loop.execute(() -> repeatWrite(tenant)));
   }
 
   private void fillTheLoop(int tenants, int clientsOfEach) {

@@ -36,12 +36,6 @@ final class FairQueue {
   /** Requests that have used less are all small. Each rank above spans a factor of four. */
   static final long SMALL_NANOS = Duration.ofMillis(1).toNanos();
 
-  /**
-   * What a tenant that uses less than its share can save up. With nothing saved, each of its short
-   * turns would put it behind all the busy tenants, and it would wait for their long ones.
-   */
-  private static final long HEAD_START_NANOS = Duration.ofMillis(20).toNanos();
-
   private static final long LONG_WAIT_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final Duration SWEEP_PERIOD = Duration.ofMillis(50);
@@ -78,7 +72,7 @@ final class FairQueue {
     }
   }
 
-  /** One that was idle starts with a head start on whoever was served last, and saves no more. */
+  /** One that was idle starts level with whoever was served last, and so saves nothing up. */
   private static final class Tenant {
     final TreeMap<Integer, Rank> ranks = new TreeMap<>();
     long used;
@@ -243,8 +237,8 @@ final class FairQueue {
     turn.rank.waiting.remove(turn);
     free -= turn.amount;
     tenant.held += turn.amount;
-    if (tenant.used - HEAD_START_NANOS > floor) {
-      floor = tenant.used - HEAD_START_NANOS;
+    if (tenant.used > floor) {
+      floor = tenant.used;
       debts.values().removeIf(used -> used <= floor);
     }
     tenant.floor = Math.max(tenant.floor, turn.rank.used);

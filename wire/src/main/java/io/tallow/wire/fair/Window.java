@@ -6,12 +6,13 @@ import io.tallow.wire.runtime.Chain;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +119,7 @@ public final class Window {
 
   private final Loop loop;
   private final String shortage;
-  private final @Nullable ToLongFunction<String> usedBy;
+  private final @Nullable Comparator<Line> order;
   private final Map<LineName, Line> lines = new HashMap<>();
 
   /** The lines in which someone waits, the next to be served first. */
@@ -143,7 +144,10 @@ public final class Window {
   /** With {@code usedBy}, the tenant for which it is least goes first, and only equals go round. */
   public Window(
       Loop loop, long capacity, String shortage, @Nullable ToLongFunction<String> usedBy) {
-    this.usedBy = usedBy;
+    order =
+        usedBy == null
+            ? null
+            : Comparator.comparingLong(line -> usedBy.applyAsLong(line.name.tenant()));
     this.loop = loop;
     this.capacity = capacity;
     this.shortage = shortage;
@@ -280,46 +284,34 @@ public final class Window {
     if (held >= capacity) {
       return null;
     }
-    Line spread =
-        2 * heldBySpread < capacity
-            ? first(line -> line.name.kind() == Kind.SPREAD_QUERY && fits(line.waiting.getFirst()))
-            : null;
-    if (spread != null) {
-      return spread.waiting.getFirst();
-    }
-    long now = loop.nanoTime();
-    Line chosen = first(line -> fitsInItsShare(nextOf(line, now)));
-    chosen = chosen != null ? chosen : first(line -> fits(nextOf(line, now)));
-    return chosen == null ? null : nextOf(chosen, now);
-  }
-
-  /** Thousands of lines may wait, so it does not sort them. */
-  private @Nullable Line first(Predicate<Line> mayGo) {
-    Line first = null;
-    long least = Long.MAX_VALUE;
-    for (Line line : round) {
-      long used = usedBy == null ? 0 : usedBy.applyAsLong(line.name.tenant());
-      if (used < least && mayGo.test(line)) {
-        first = line;
-        least = used;
-        if (usedBy == null) {
-          break;
+    Collection<Line> inOrder = order == null ? round : round.stream().sorted(order).toList();
+    if (2 * heldBySpread < capacity) {
+      for (Line line : inOrder) {
+        if (line.name.kind() == Kind.SPREAD_QUERY && fits(line.waiting.getFirst())) {
+          return line.waiting.getFirst();
         }
       }
     }
-    return first;
+    return nextOf(inOrder);
   }
 
-  private Place nextOf(Line line, long now) {
+  private @Nullable Place nextOf(Collection<Line> inOrder) {
+    Place aboveItsShare = null;
+    long now = loop.nanoTime();
     long longLine = passesAt - now > 0 ? LONG_PASSING_LINE_NANOS : LONG_LINE_NANOS;
-    Place oldest = line.waiting.getFirst();
-    boolean isLong = now - oldest.askedAt > longLine;
-    return isLong && line.name.kind().servesNewestWhenLong() ? line.waiting.getLast() : oldest;
-  }
-
-  private boolean fitsInItsShare(Place place) {
-    Line line = place.line();
-    return fits(place) && (line.held == 0 || line.held + place.amount <= shareOf(line));
+    for (Line line : inOrder) {
+      Place oldest = line.waiting.getFirst();
+      boolean isLong = now - oldest.askedAt > longLine;
+      Place place =
+          isLong && line.name.kind().servesNewestWhenLong() ? line.waiting.getLast() : oldest;
+      if (fits(place)) {
+        if (line.held == 0 || line.held + place.amount <= shareOf(line)) {
+          return place;
+        }
+        aboveItsShare = aboveItsShare == null ? place : aboveItsShare;
+      }
+    }
+    return aboveItsShare;
   }
 
   private boolean fits(Place place) {

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FairQueueTest {
   private static final long MILLI = 1_000_000;
@@ -45,6 +46,9 @@ class FairQueueTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a tenant saves nothing up, so each turn puts it behind the others",
+      withExceptions = AssertionError.class)
   void aModestTenantsShortTurnsDoNotWaitForManyTenantsLongOnes() {
     for (int i = 0; i < 50; i++) {
       keepBusy(job("dear " + i), 8 * MILLI);
@@ -59,7 +63,7 @@ class FairQueueTest {
   }
 
   @Test
-  void anIdleTenantSavesUpNoMoreThanItsHeadStart() {
+  void anIdleTenantSavesNothingUp() {
     keepBusy(job("busy"), MILLI);
     serve(1000);
     Job late = job("late");
@@ -67,7 +71,30 @@ class FairQueueTest {
 
     serve(100);
 
-    assertThat(late.usedNanos()).isBetween(55 * MILLI, 65 * MILLI);
+    assertThat(late.usedNanos()).isBetween(49 * MILLI, 51 * MILLI);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each of the other tenants may use as much before that tenant's next turn",
+      withExceptions = AssertionError.class)
+  void oneSlowTurnAmongHundredsOfTenantsDoesNotStallAWriterForSeconds() {
+    for (int i = 0; i < 800; i++) {
+      keepBusy(job("reader " + i), MILLI / 5);
+    }
+    Job writer = job("writer");
+    queue.add(
+        writer,
+        turn -> {
+          keepBusy(writer, MILLI / 5);
+          turn.end(10 * MILLI);
+        });
+
+    while (served < 3000 * MILLI) {
+      serve(1);
+    }
+
+    assertThat(writer.usedNanos()).isPositive();
   }
 
   @Test

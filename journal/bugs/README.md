@@ -734,6 +734,8 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 - [Last values were gathered for a whole memtable](last-values-of-a-whole-memtable.md) (`LastValuesTest`)
 - [Dear plans got another tenant's dashboards refused](dear-plans-starved-another-tenant.md) (`DearPlansTest`)
 - [A modest tenant waited for fifty others](a-modest-tenant-waited-for-fifty-others.md) (`DearPlansTest`, `FairQueueTest`)
+- [Many tenants stalled a writer](many-tenants-stalled-a-writer.md) (`FairQueueTest`)
+- [A tenant's writes starved its queries](a-tenants-writes-starved-its-queries.md) (`DearPlansTest`)
 - [Last values outgrew their cache](last-values-outgrew-their-cache.md) (`KeptTextsTest`)
 - [Listings of procedures killed one leader after another](listings-of-procedures-killed-leaders.md) (`TenantMemoryTest`, `CatalogSizeTest`)
 - [Many cancels stall the gateway](many-cancels-stall-the-gateway.md) (`MemoryCapTest`, `LimitProductsTest`)

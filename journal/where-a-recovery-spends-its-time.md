@@ -110,7 +110,7 @@ Each run had a new cluster with **only three minutes stored,** which leaves more
 
 ## The last runs in turn with 0.6.0
 
-These came after [the limit on narrow scans](the-order-of-a-recovery.md#blackouts) was dropped, and a new gateway's wait was capped at 10 s. 9b3b97e4e, which is 8bb945d51 with `bin/time-recovery`, took turns with 0.6.0 on the same kind of machine. Later changes, among them to the order in which a gateway admits queries, were not timed.
+These came after [the limit on narrow scans](the-order-of-a-recovery.md#blackouts) was dropped, and a new gateway's wait was capped at 10 s. 9b3b97e4e, which is 8bb945d51 with `bin/time-recovery`, took turns with 0.6.0 on the same kind of machine. Later changes were timed [only with a short history](#after-the-fixes-to-admission).
 Of 1,516,361 answers none was wrong. No request was unanswered after 120 s, and no failover was false. The figures before the faults are for 15 s.
 
 | | 0.6.0 | | | New | | |
@@ -146,6 +146,57 @@ Of 1,516,361 answers none was wrong. No request was unanswered after 120 s, and 
 **A blackout is shorter:** the median fell from 42.0 to 29.4 s, and each run beat the one of 0.6.0 that had as much stored. The ranges overlap, though. **Every target for recovery time is still missed** by the worst run.
 
 **No gain in restarts is shown.** This time the machine's host disturbed only 0.6.0, which collapsed as the new code had before. Its one quiet run lies within the new code's range. And runs 1 and 5 began their restarts before calm had come.
+
+### After the fixes to admission
+
+**Question.** What did the 61 commits after 8bb945d51 cost? Four changed a gateway's admission or every node's fair queue: 1fad82e77, 86b82cbba, 2b71d0359 and 27dfd3ff6.
+
+**Method.** 545990872, which is a097bfbac with a shorter `bin/time-recovery`, took turns with 0.6.0 (deac80b1e) on the same kind of machine. **Only 7 to 20 minutes were stored,** so these figures do not compare with those above.
+Each version kept its own cluster, both on one disk. A run started the nodes on cores 0 to 15, loaded the minutes that they had missed, and went on with the new generator:
+
+```sh
+taskset -c 16-31 tallow bench fleet --cluster DIR --build TALLOW --resume RESULT --seed 72 --connections 64 --pin 0-15 \
+    --peak --warm-up 45 --duration 30 --calm-limit 60 --fault-gap 3 --fault blackout
+```
+
+The first two runs warmed up for 60 s. All six passed. Of 713,064 answers none was wrong. No request was unanswered after 120 s, and no failover was false. The cores waited for their host for at most 3.2 s in a run.
+
+| | 0.6.0 | | | New | | |
+|---|---|---|---|---|---|---|
+| Run | 1 | 3 | 5 | 2 | 4 | 6 |
+| Minutes stored | 7 | 13 | 19 | 9 | 15 | 20 |
+| The load begins: calm after, s | 15.4 | 22.6 | 14.3 | 20.3 | 19.1 | 20.4 |
+| Tries refused with 503 in the warm-up | 663 | 845 | 726 | **4,656** | **5,510** | **5,474** |
+| Tries without a reply | 2,293 | 3,539 | 2,672 | 2,485 | 2,617 | 3,016 |
+| Queries given up | 1,617 | 2,520 | 1,903 | **3,258** | **3,670** | **3,909** |
+| The steady 30 s: busy cores | 8.85 | 8.46 | 8.63 | 7.67 | 8.29 | 6.91 |
+| Of those, gateways | 1.87 | 1.89 | 1.93 | 1.81 | 1.89 | 1.82 |
+| Storage nodes | 4.46 | 3.85 | 3.96 | 3.35 | 3.71 | 3.28 |
+| Memory, GB | 27.8 | 31.2 | 31.6 | 28.7 | 29.3 | 31.3 |
+| Disk, GB | 14.1 | 26.3 | 38.0 | 17.4 | 28.9 | 13.2 |
+| Write, p50 and p99 in ms | 6.5, 86 | 6.1, 65 | 6.8, 64 | 5.6, 59 | 6.0, 63 | 5.9, **397** |
+| A turbine's query | 3.1, 38 | 3.2, 27 | 3.3, 24 | 2.8, 26 | 3.1, 26 | 3.0, 24 |
+| A farm's | 3.3, 36 | 3.2, 26 | 3.3, 23 | 2.8, 23 | 3.1, 28 | 3.0, 23 |
+| The largest tenant's | 29, 99 | 13, 74 | 13, 44 | 11, 52 | 13, 47 | 13, 52 |
+| Another tenant's | 13, 80 | 8.3, 67 | 8.8, 53 | 6.9, 48 | 7.6, 59 | 7.4, 45 |
+| A schema change | 34, 125 | 36, 100 | 38, 85 | 29, 94 | 33, 85 | 31, **582** |
+| Tries refused, and queries given up | 0 | 0 | 0 | 0 | 0 | 0 |
+| Calm seconds, % | 97 | 100 | 100 | 100 | 100 | **87** |
+| Blackout: blind, s | 30.9 | 31.9 | 33.6 | 21.4 | 21.7 | 20.9 |
+| Caught up | 32.4 | 34.1 | 33.9 | 26.5 | 27.7 | 24.2 |
+| Calm | 33.4 | 36.1 | 34.9 | 26.5 | 28.7 | 26.2 |
+| Tries refused | 4,119 | 4,122 | 4,875 | **11,894** | **12,615** | **12,073** |
+| Tries without a reply, in thousands | 138 | 152 | 142 | 132 | 143 | 128 |
+| Queries given up | 16,153 | 17,425 | 16,903 | 13,118 | 14,212 | 12,946 |
+
+**The steady load shows no cost in cores, refusals or queries' latency, and a blackout is still shorter:** the median fell from 31.9 to 21.4 s. Calm after it still misses its 25 s.
+
+**Cold nodes refuse more than 0.6.0's.** When the load begins they refuse about seven times as many tries, and about twice as many queries are given up. After a blackout they refuse three times as many, though fewer queries are given up.
+[Refusing in time](bugs/a-starved-gateway-seldom-refused.md) is a likely cause, and is older than the four commits. These runs cannot tell, since they compare whole versions, and the earlier runs' refusals were not noted.
+
+**Run 6 had the worst p99 for writes and schema changes.** The disk's free space fell to 5 GB in it, against at least 15 in the others, and its cluster shrank from 30 to 13 GB. That may explain the p99 and its few busy cores. We did not confirm it.
+
+**Not timed:** restarts, each commit alone, and anything after a097bfbac. That includes b20c789a6, which [reverts 2b71d0359 and 27dfd3ff6](bugs/many-tenants-stalled-a-writer.md).
 
 ## What stands in the way
 

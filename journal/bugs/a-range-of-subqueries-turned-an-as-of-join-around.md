@@ -8,4 +8,6 @@
 
 **Fix.** It is a filter however it is made (`NearestBound.isFilterAfterAStart`).
 
-**Test.** A case of `AsOfBoundsTest.theNearestRowIsFound` failed before the fix.
+A second tester found the same with `>=` and `<=` for the `BETWEEN`. That is now refused, as it is with two literals.
+
+**Tests.** A case each of `AsOfBoundsTest.theNearestRowIsFound` and `aJoinIsRefusedIfEitherInequalityCouldBeTheFilter` failed before the fixes.

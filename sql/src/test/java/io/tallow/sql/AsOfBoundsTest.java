@@ -203,6 +203,7 @@ class AsOfBoundsTest {
         "power > (SELECT 0) AND p.time <= (SELECT now())",
         "p.time >= (SELECT min(time) FROM fleet) AND power <= length(v.farm)",
         "p.time >= '2020-01-01' AND p.time < now() AND p.time >= since",
+        "p.time >= (SELECT min(time) FROM fleet) AND p.time <= (SELECT now()) AND p.time >= since",
         "p.time BETWEEN '2020-01-01' AND '2100-01-01' AND p.time <= now() AND p.time >= since"
       })
   void aJoinIsRefusedIfEitherInequalityCouldBeTheFilter(String on) {

@@ -221,9 +221,10 @@ final class NearestBound {
   }
 
   private boolean isFilterAfterAStart(Bound end) {
-    return (end.origin == Origin.LITERAL || endsOfBetween.contains(end.position))
-        && alike(end, bounds).stream()
-            .anyMatch(each -> !each.test.isBelow() && each.position < end.position);
+    boolean closesAnyStart = end.origin == Origin.LITERAL || endsOfBetween.contains(end.position);
+    return alike(end, bounds).stream()
+        .filter(each -> !each.test.isBelow() && each.position < end.position)
+        .anyMatch(start -> closesAnyStart || start.origin == end.origin);
   }
 
   /** Also through groups, unions and subqueries, whatever they call it. */

@@ -578,6 +578,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Disks, logs and objects
 
+- [A new cluster's logs had three replicas](a-new-clusters-logs-had-three-replicas.md), open
 - [A boot on a full disk passed for a new disk](a-boot-on-a-full-disk-passed-for-a-new-disk.md) (`SecondFailureTest`)
 - [A change on full disks barred the drop that would free them](a-change-on-full-disks-barred-the-drop.md) (`BlockCommitTest`)
 - [A compaction that caused its own refusal kept the disks full](a-compaction-that-caused-its-own-refusal.md) (`StorageNodeTest`, `SafetyRulesTest`)

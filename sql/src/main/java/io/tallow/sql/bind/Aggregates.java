@@ -50,7 +50,6 @@ final class Aggregates {
       case "count" -> count();
       case "sum" -> {
         Expression input = one().number(0, true);
-        LaterRows.noteTotal(outer.context());
         Expression sum = plain(Function.SUM, widened(input));
         yield input.type() == REAL ? Calls.convert(sum, REAL) : sum;
       }

@@ -5,12 +5,16 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Reduction;
+import io.tallow.sql.plan.WindowCall;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +42,31 @@ final class LaterRows {
     return clock == null ? null : clock.ends().formerEnd();
   }
 
-  static void noteTotal(Context context) {
+  /** Notes whether a total may decide which rows a query has. One that is only shown cannot. */
+  static void noteTotals(Context context, Node query) {
     Session.Clock clock = pastClock(context);
-    if (clock != null) {
+    if (clock == null) {
+      return;
+    }
+    Set<Column> read = Nodes.referenced(query);
+    if (Nodes.any(
+        query, step -> read.stream().anyMatch(each -> isTotal(reductionOf(step, each))))) {
       clock.ends().noteTotal();
     }
+  }
+
+  private static @Nullable Reduction reductionOf(Node step, Column column) {
+    if (step instanceof Node.Window window
+        && window.calls().get(column) instanceof WindowCall call) {
+      return call.reduction();
+    }
+    return step instanceof Node.Grouped groups ? groups.reductions().get(column) : null;
+  }
+
+  private static boolean isTotal(@Nullable Reduction reduction) {
+    return reduction instanceof Reduction.TimeWeighted weighted
+        ? weighted.gives() != Reduction.TimeWeighted.Gives.MEAN
+        : reduction instanceof Reduction.Plain plain && plain.function() == Aggregate.Function.SUM;
   }
 
   private static Session.@Nullable Clock pastClock(Context context) {

@@ -24,6 +24,7 @@ public final class QueryBinder {
     }
     Relation rows = context.settled(() -> withoutLabels(scope, bind(scope, query)));
     ids.noteExactEnds(context.exactEnds());
+    LaterRows.noteTotals(context, rows.node());
     return rows;
   }
 

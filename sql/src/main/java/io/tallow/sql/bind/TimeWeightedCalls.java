@@ -136,9 +136,7 @@ final class TimeWeightedCalls {
 
   private Expression weighted(Expression value, Aggregate.Function span, Gives gives) {
     Expression time = Calendar.unlabelled(arguments.get(1, ValueType.TIMESTAMP));
-    if (gives != Gives.MEAN) {
-      LaterRows.noteTotal(arguments.binder().context());
-    }
+
     return add.apply(
         new Reduction.TimeWeighted(
             List.of(value, time),

@@ -6,7 +6,7 @@
 
 **Cause.** The [second look](../when-an-alarm-ends.md) keeps a window's start and moves its end. A total over that longer window passed the limit, which counted as a refutation.
 
-**Fix.** If the query tests a `sum` or a time-weighted total, a second look refutes only while its window has grown by at most two periods and a second, and by at most 15 s. A total that really rises is refuted by the first look after its row has gone.
+**Fix.** If the query tests a `sum` or a time-weighted total, a second look refutes only while its window has grown by at most a period and a second, and by at most 15 s. A total that really rises is refuted by the first look after its row has gone.
 
 **Wrong guess.** I also kept early ends in place for totals, believing that the end of the last whole period jumps by a period. It moves with the clock, so that only held four sound cases of `HeldAlarmsTest`.
 
@@ -14,6 +14,6 @@ The first form of the fix counted every `sum`. A second tester showed that it he
 
 **Cost.** An alarm on a total ends five minutes late if its period is 15 s or more, or if its turbine recovers during a silence.
 
-**What remains.** Those seconds can still tip a total that is that near its limit: with a window of 10 s and a period of 1 s, a sum of 100 under a limit of up to 130, as in the tester's own script. Differences such as `max(c) - min(c)` also grow with their window, and are not recognized (`aBacklogEndsNoAlarmOnHowFarItsRowsSpan` is expected to fail). A `count` is left as it was: it guards many alerts on other aggregates, and a silent turbine's alarm must end with its first row. Only a window that slides to each key's newest row would be exact, and the second look is one query for all keys.
+**What remains.** Those seconds can still tip a total that is that near its limit. I first allowed two periods, which still took the tester's sum of 100 over 10 s to its limit of 130. Differences such as `max(c) - min(c)` also grow with their window, and are not recognized (`aBacklogEndsNoAlarmOnHowFarItsRowsSpan` is expected to fail). A `count` is left as it was: it guards many alerts on other aggregates, and a silent turbine's alarm must end with its first row. Only a window that slides to each key's newest row would be exact, and the second look is one query for all keys.
 
 **Tests.** Four cases of `StretchedTotalsTest` failed before the fix. `aTotalThatRisesEndsItsAlarmAtOnce` passes either way.

@@ -107,7 +107,7 @@ final class Review {
 
   /** Whether the second look's windows are so much longer than the alert's that totals differ. */
   private boolean isStretched(Sighting earlier) {
-    long slack = Math.min(2 * rule.everyNanos() + RUN_NANOS, LONGEST_STRETCH_NANOS);
+    long slack = Math.min(rule.everyNanos() + RUN_NANOS, LONGEST_STRETCH_NANOS);
     return router.checkedWallNanos() - earlier.now() > slack;
   }
 

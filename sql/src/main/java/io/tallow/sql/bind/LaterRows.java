@@ -56,9 +56,9 @@ final class LaterRows {
   }
 
   private static @Nullable Reduction reductionOf(Node step, Column column) {
-    if (step instanceof Node.Window window
-        && window.calls().get(column) instanceof WindowCall call) {
-      return call.reduction();
+    if (step instanceof Node.Window window) {
+      WindowCall call = window.calls().get(column);
+      return call == null ? null : call.reduction();
     }
     return step instanceof Node.Grouped groups ? groups.reductions().get(column) : null;
   }

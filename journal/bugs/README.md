@@ -194,6 +194,7 @@ A file describes the code of its day. [Known issues](../../docs/reference/known-
 
 ## Defaults and constraints
 
+- [A serial value was given twice](a-serial-value-was-given-twice.md), open
 - [A line that broke a declaration still made columns](a-refused-line-made-columns.md) (`RefusedLinesTest`, `SampleEncoderTest`)
 - [A date default in a text](a-date-default-in-a-text.md) (`ChangedColumnsTest`)
 - [A default after a rename](a-default-after-a-rename.md) (`ChangedColumnsTest`)
